@@ -23,12 +23,18 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("suite", nargs="?", choices=datasets.SUITES, default="tpch")
     add("--scale", type=float, default=1)
+    add("--stored", action="store_true", help="load the tables, in place of reading their files")
     add("--parts", nargs="+", choices=variants.PARTS, default=["speed", "regret", "latency"])
     add("--queries", nargs="+", default=[""], metavar="PREFIX", help="default: all")
     add("--lies", nargs="+", choices=LIES, default=list(LIES))
     add("--repeats", type=int, default=3)
     add("--closer-look", type=int, default=0, metavar="REPEATS", help="for ratios near their aim")
     add("--patience", type=float, default=10, help="give up at this multiple of the usual time")
+    add(
+        "--processor-time",
+        action="store_true",
+        help="on a busy machine: count processor seconds for each slot, in place of the clock",
+    )
     local.add_size_options(parser, workers=4, slots=3)
     add("--baseline", metavar="PROGRAM", default=str(paths.PROGRAM), help="default: this one")
     add("--json", help="where to write every run; default: under target/benchmarks")
@@ -62,7 +68,9 @@ def run(options: argparse.Namespace) -> Results:
         }
 
         def start(engine: str):
-            return local.database(options.suite, options.scale, options, program=programs[engine])
+            return local.database(
+                options.suite, options.scale, options, options.stored, program=programs[engine]
+            )
 
         expected = measure.time_queries(start, queries, ours, results)
         answers = {name: (sql, expected[name]) for name, sql in queries.items()}

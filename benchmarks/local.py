@@ -30,13 +30,21 @@ def cluster(data: Path | str, size: argparse.Namespace, **shape) -> Iterator[Clu
         yield started
 
 
+class _StoredDatabase(Database):
+    def create_tables(self) -> None:
+        load(self.cluster, self.data, stored=True)
+
+
 @contextlib.contextmanager
-def database(suite: str, scale: float, size: argparse.Namespace, **shape) -> Iterator[Database]:
+def database(
+    suite: str, scale: float, size: argparse.Namespace, stored: bool = False, **shape
+) -> Iterator[Database]:
     """DuckDB gets as many threads as the workers have cores."""
     data = datasets.dataset(suite, scale)
+    kind = _StoredDatabase if stored else Database
     with (
         cluster(data.folder, size, **shape) as started,
-        Database(started, data, size.workers * size.slots) as loaded,
+        kind(started, data, size.workers * size.slots) as loaded,
     ):
         yield loaded
 
@@ -53,4 +61,5 @@ def load(started: Cluster, data: datasets.DataSet, stored: bool) -> None:
                 connection.execute(f"CREATE TABLE {table} AS SELECT * FROM {files}")
                 connection.execute(f"DROP TABLE {files}")
             connection.execute(f"ANALYZE {table}")
-    disks.wait_until_whole(started, _REPLICATION_LIMIT_SECONDS)
+    if stored:
+        disks.wait_until_whole(started, _REPLICATION_LIMIT_SECONDS)

@@ -15,6 +15,7 @@ import duckdb
 import psycopg
 
 from benchmarks import faults, local
+from benchmarks.processor import ProcessorTime
 from benchmarks.results import Results, Run
 from benchmarks.variants import ADAPTIVE, TRUE, Variant
 from harness.answers import Expected, WrongAnswer
@@ -104,6 +105,7 @@ def _known(earlier: list[Run], variant: Variant) -> bool:
 def _run(databases: _Databases, name: str, sql: str, variant: Variant, limit: float) -> Run:
     database = databases[variant.engine, variant.statistics]
     expected = _judge(databases).expect(sql)
+    used = ProcessorTime(node.pid for node in database.cluster.nodes)
     try:
         result = database.client.run(sql, timeout_seconds=limit, **variant.settings)
     except psycopg.Error as error:
@@ -111,7 +113,8 @@ def _run(databases: _Databases, name: str, sql: str, variant: Variant, limit: fl
         # The remains of an abandoned query must not slow the next one.
         faults.await_idle_workers(database.cluster, database.client)
         return Run(name, variant, "timed out" if timed_out else "failed", limit, error=str(error))
-    run = Run(name, variant, "right", result.seconds, [row.kind for row in result.adaptations])
+    run = Run(name, variant, "right", result.seconds, processor_seconds=used.seconds())
+    run.pivots = [row.kind for row in result.adaptations]
     run.bytes_shuffled = result.record.bytes_shuffled
     run.bytes_broadcast = result.record.bytes_broadcast
     try:

@@ -1,6 +1,6 @@
 """Draws each query's worst regret, with adaptation on and off, in a panel for each suite.
 
-scripts/python -m benchmarks.plot regret.svg benchmarks/results/{tpch,freight}-30-regret.csv
+scripts/python -m benchmarks.plot regret.svg journal/results/{tpch,freight}-20-regret.csv
 """
 
 import sys

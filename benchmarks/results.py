@@ -17,7 +17,10 @@ _DOUBTFUL_REGRET = 1.3
 _DOUBTFUL_OVERHEAD = 1.03
 
 #: The pivots that mend a plan. The others improve one whose estimates may have been right.
-CORRECTIONS = {"broadcast_to_shuffle", "shuffle_to_broadcast", "swap_sides", "reorder_joins"}
+CORRECTIONS = {
+    *("broadcast_to_shuffle", "shuffle_to_broadcast", "swap_sides", "reorder_joins"),
+    *("in_place_to_shuffle", "shuffle_to_in_place"),
+}
 
 
 @dataclass
@@ -103,7 +106,12 @@ class Results:
         return [run for run in self.runs if run.query == query and run.variant == variant]
 
     def seconds(self, query: str, variant: Variant = ADAPTIVE) -> float:
-        return median(run.seconds for run in self.runs_of(query, variant))
+        return median(self._seconds_of(run) for run in self.runs_of(query, variant))
+
+    def _seconds_of(self, run: Run) -> float:
+        if not self.setup.get("processor_time") or run.outcome in ("failed", "timed out"):
+            return run.seconds
+        return run.processor_seconds / (self.setup["workers"] * self.setup["slots"])
 
     def all_right(self, query: str, variant: Variant) -> bool:
         return all(run.outcome == "right" for run in self.runs_of(query, variant))

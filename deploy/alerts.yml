@@ -36,6 +36,11 @@ groups:
         expr: pivotwell_workers{state="ahead of the catalog"} > 0
         annotations:
           summary: The catalog is older than the stored files, so none are served.
+      - alert: PivotwellWorkerInTrouble
+        expr: pivotwell_workers{state=~"lost|silent|slow|cut off"} > 0
+        for: 2m
+        annotations:
+          summary: "A worker is {{ $labels.state }}. system.workers says which, and since when."
       - alert: PivotwellDiskFailed
         expr: pivotwell_workers{state="disk failed"} > 0
         annotations:

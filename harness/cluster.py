@@ -32,6 +32,8 @@ _REPORTED_LINES = 20
 _REPORTED_BYTES = 6000
 #: With `postgres`, every cluster that is not told otherwise gets a server for its catalog.
 _CATALOG = os.environ.get("PIVOTWELL_TEST_CATALOG", "sqlite")
+#: If set, every cluster has a gateway, and its `sql` address is the gateway's.
+_THROUGH_GATEWAY = bool(os.environ.get("PIVOTWELL_TEST_GATEWAY"))
 
 
 def wait_until(condition: Callable[[], object], what: str, seconds: float = _PATIENCE_SECONDS):
@@ -57,6 +59,7 @@ def _move_sqlite(source: Path, target: Path) -> None:
         path.rename(target / path.name)
 
 
+<<<<<<< main
 def _end_of(log: Path) -> str:
     try:
         with log.open("rb") as file:
@@ -64,6 +67,12 @@ def _end_of(log: Path) -> str:
             return "\n".join(file.read().decode(errors="replace").splitlines()[-_REPORTED_LINES:])
     except OSError:
         return ""
+||||||| base
+=======
+def processor_seconds_of(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+>>>>>>> growth
 
 
 def parent_of(pid: int) -> int:
@@ -168,8 +177,7 @@ class Node:
 
     @property
     def processor_seconds(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return processor_seconds_of(self.pid)
 
     @property
     def sandboxes(self) -> list[int]:
@@ -221,6 +229,7 @@ class Cluster:
         disk: str | None = None,
         environment: dict[str, str] | None = None,
         coordinators: int = 1,
+        gateways: int = 0,
         catalog: str = _CATALOG,
         flags: Iterable[str] = (),
         program: Path | str = paths.PROGRAM,
@@ -233,6 +242,8 @@ class Cluster:
         self._command += ["--workers", str(workers), "--worker-slots", str(slots)]
         self._command += ["--worker-memory", memory] + (["--worker-disk", disk] if disk else [])
         self._command += ["--coordinators", str(coordinators), *flags]
+        if gateways := gateways or int(_THROUGH_GATEWAY and program == paths.PROGRAM):
+            self._command += ["--gateways", str(gateways)]
         self.postgres = Postgres() if catalog == "postgres" else None
         if self.postgres:
             self._command += ["--catalog", self.postgres.url]
@@ -274,9 +285,15 @@ class Cluster:
             node.doors = {door: n[door] for door in described if door in n}
             self.nodes.append(node)
         self.addresses = described
+<<<<<<< main
         listening = {it for node in self.nodes for it in [node.address, *node.doors.values()]}
         self._ports |= ports.shared_with(process.pid, listening)
         self._unheld = listening - self._ports.keys()
+||||||| base
+=======
+        if _THROUGH_GATEWAY:
+            described["sql"] = described.get("gateway", described["sql"])
+>>>>>>> growth
 
     def stop(self) -> None:
         for process in self._processes:
@@ -366,6 +383,10 @@ class Cluster:
     @property
     def coordinators(self) -> list[Node]:
         return [node for node in self.nodes if node.role == "coordinator"]
+
+    @property
+    def gateways(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "gateway"]
 
     def active_workers(self, coordinator: Node | None = None) -> int | None:
         """As its `/health` counts them, if it answers."""

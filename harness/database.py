@@ -17,19 +17,23 @@ class Database:
         """The cluster reads a copy of the data at `location`, if one is given."""
         self._location = location or data.folder
         self.cluster = cluster
+        self.data = data
         self.tables = data.tables
         self.client = Client(cluster)
         self.oracle = Oracle(self.tables, oracle_threads)
         self._expected: dict[str, Expected] = {}
 
     def __enter__(self) -> "Database":
+        self.create_tables()
+        self.statistics = Statistics(self.client, self.tables)
+        return self
+
+    def create_tables(self) -> None:
         for name in self.tables:
             location = f"'{self._location}/{name}/'"
             self.client.execute(
                 f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION {location}"
             )
-        self.statistics = Statistics(self.client, self.tables)
-        return self
 
     def __exit__(self, error_type, *_) -> None:
         if error_type is None and not self.client.connection.closed:

@@ -16,8 +16,10 @@ def copy_counts(workers: list[Node]) -> collections.Counter:
 
 
 def worker_states(cluster: Cluster) -> dict[str, str]:
+    """Of the workers that the coordinator has not given up."""
+    states = "SELECT name, state FROM system.workers WHERE state <> 'lost'"
     with cluster.connect() as connection:
-        return dict(connection.execute("SELECT name, state FROM system.workers").fetchall())
+        return dict(connection.execute(states).fetchall())
 
 
 def wait_until_whole(cluster: Cluster, seconds: float = 45) -> None:

@@ -21,6 +21,9 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Which Bloom filter?](runtime-filter.md) | Our own, of one word a key. It took 382 ms where a library's took 1,062. |
 | [What keeps a tall plan from stalling all queries?](tall-plans.md) | Rough estimates above 32 levels. 255 full joins held the scheduler for 106 s, and now for 4. |
 | [Where are row groups ruled out?](skipping.md) | In the planner, before a scan is cut. A lookup's processor time fell from 63 to 23 ms. |
+| [How can a join move nothing?](in-place-joins.md) | Each slice reads the parts of the other table that true bounds allow, and pivots if that is too much. |
+| [Why did late columns break the fifth promise?](regret-after-late-columns.md) | They were chosen once, from the catalog. Now counts choose again. |
+| [How is skew split on a large cluster?](skew-by-key.md) | By key, and not by bucket. |
 
 ## Running a query
 
@@ -46,11 +49,20 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |
 | [Whose Parquet scan?](scan.md) | Ours, which defers late columns only when few rows survive. |
 | [Where did the processor time go?](operators.md) | To Snappy, finding groups and one sort. Ours now do the common case, and hand the rest to DataFusion. |
+| [Why did a giant group take minutes?](tiny-batches-in-a-sort.md) | One wide state made every batch of its sort tiny. |
 | [Whose hash join?](join-table.md) | Ours, which spills, and chooses among four layouts by the spread of its keys. |
 | [Whose exchange?](exchange.md) | Ours, verified and in memory while it is small. Scattering and LZ4 were built and taken out. |
+| [How narrow can a shuffled row be?](narrow-rows.md) | It is packed once, and sent as it lies. A join's table keeps codes and narrow numbers. |
+| [When are wide columns read?](late-columns.md) | Once their row has survived, by its position in the snapshot. |
+| [What does a scan decode?](decoding-survivors.md) | Each column only for the rows that are left. |
+| [How are many groups found?](many-groups.md) | By the hash of wide keys. A partial aggregate that gains nothing gives up early. |
+| [How does a join avoid testing every pair?](range-joins.md) | It searches the ranges within each key's rows. |
 | [What keeps a worker within its memory?](memory-governor.md) | Reservations that never wait, backed by a look at the real process. |
 | [How is an attempt ended, and not its worker?](enforced-budget.md) | By an allocator that refuses, and threads that can be given up. Workers restart later, in turn. |
 | [Which options for the allocator?](allocator.md) | Four arenas that keep pages for 60 s: half the page faults, for 15% more memory. |
+| [Which groups need no shuffle?](own-keys.md) | Those whose key only one slice can have. |
+| [How is a window's giant partition divided?](giant-windows.md) | By ranges of its order. |
+| [What do vector loops gain?](vector-loops.md) | Up to 15% of a suite's processor time. |
 
 ## Sharing, surviving and scaling
 
@@ -60,15 +72,36 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Who fails when something runs out?](user-limits.md) | The user who has the most. An unread query gives up its place. |
 | [What was left to break, once statements were contained?](breaking-containment.md) | Plans, footers, rows for clients, and a worker full of one user's tasks. |
 | [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |
+| [What do short queries wait for?](peak-hour.md) | Cores, stale ranks, places, the catalog's disk and paused workers. |
+| [How short can a lookup's way be?](lookups.md) | One task, which gives up and is run as stages if it turns out large. |
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
+<<<<<<< main
 | [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. These are the counts from before [its fix](bugs/n29-healthy-holders-were-called-slow.md). |
 | [How should recovery weigh its cost?](recovery-by-cost.md) | Suspicion starts work, and only certainty destroys it. The accounts of waiting time are a design, and not built. |
+||||||| base
+| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. It is reproduced, with counts, and not yet mended. |
+| [How should recovery weigh its cost?](recovery-by-cost.md) | One rule in place of three verdicts. It is a design, and not built. |
+=======
+| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. It is reproduced, with counts. |
+| [How should recovery weigh its cost?](recovery-by-cost.md) | Spend on doing without a worker what waiting for it has cost. Nobody is stopped, and nothing is deleted. |
+>>>>>>> growth
 | [What does a broken link cost?](detours.md) | A detour through a third worker, or at last through the coordinator. Only a worker that many cannot reach is left out. |
 | [Why did statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, a write was not allowed to start over, and a last holder was not waited for. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
 | [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
 | [What grows with the square of the workers?](many-workers.md) | Calls and connections. Small stages get few workers, and wide exchanges get relays. With what failed on 1,000 machines. |
+| [How wide is a shuffle?](wide-shuffles.md) | As wide as its data, with outputs laid out for their readers. |
+| [How do broadcasts reach a thousand workers?](routes.md) | Along a tree. |
+| [How does a stage end sooner?](ends-of-stages.md) | With more waves of smaller slices. |
+| [How does a connection outlive its coordinator?](gateway.md) | Through a gateway, and an id for each commit. |
+| [What did the first runs on separate machines show?](first-runs-on-separate-machines.md) | 48% efficiency on 240, and no join finished on 1,000. |
+| [And the second on 240?](second-run-on-240-machines.md) | Joins in place are three times as fast, and leave workers idle. |
+| [Why did scans of striped tables leave workers idle?](striped-scans.md) | The scheduler cut and offered the wrong slices. |
+| [What do joins in place read from peers?](reads-from-peers.md) | A hot key's pages, again and again. Now once for each worker. |
+| [Which plans hold on a thousand workers?](plans-on-a-thousand-workers.md) | Those that price the network, and keep the order of rows. By a model. |
+| [Can the test at scale run unattended?](rehearsing-the-scale-benchmark.md) | Yes, but for its faults. |
+| [And on 500 machines?](five-hundred-machines.md) | Every answer is right, at 44% of the efficiency of 16. |
 
 ## Tables and files
 
@@ -76,7 +109,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 |---|---|
 | [What does the catalog cost a query?](catalog.md) | Two commits that are synced 0.2 s later, in 35 µs together. |
 | [When is a change of the catalog safe?](catalog-quorum.md) | Once a quorum of a recorded set of workers has it. After a start, a coordinator asks them before it answers. |
-| [How will a table hold a petabyte?](versioned-tables.md) | As an immutable tree of versioned records. It is a design, and not built. |
+| [How will a table hold a petabyte?](versioned-tables.md) | As an immutable tree of versioned records. Among a million files a lookup takes 9 ms, where it took 3 s. |
+| [How is a scan of millions of files cut?](slices-on-demand.md) | By positions, a window at a time, as the scheduler asks. With what a coordinator of 80 TB allows. |
 | [How is a stored table written once, and kept?](stored-tables.md) | A write is a query whose result is its files, and a keeper with no memory repairs them. |
 | [Where do a file's copies go?](zones.md) | To near neighbours in other zones, on a ring of disk ids. |
 | [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, keeping short slices' bytes, and handing over footers. |
@@ -85,6 +119,9 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Who plans an Iceberg table?](iceberg-by-ids.md) | Its library still, which is shown a table whose names and types never changed. |
 | [How is a table of 100,000 files planned?](many-files.md) | An unread file gets a nominal count of rows, which the worker scales. |
 | [How do rows get in and out?](copy-and-deletes.md) | Through a staging folder. The coordinator cuts CSV, and reads Iceberg's deletes once. |
+| [How does a write keep its order?](write-order.md) | It sorts its strays into files of their own. |
+| [How are rows changed?](changing-rows.md) | By deletion vectors in the catalog. |
+| [How does a client load rows?](loading.md) | With `COPY FROM STDIN`, batches and ingestion. |
 
 ## Clients
 
@@ -94,12 +131,13 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How does a Flight SQL answer outlive its connection?](flight-sql.md) | The client says how many rows it has, to any coordinator. |
 | [Which transaction does a prepared statement belong to?](prepared-statements-and-transactions.md) | What changes that is recorded first, unless the client already holds it. |
 | [How is `pg_catalog` answered?](pg-catalog.md) | By our own dialect over stock layouts. A `SELECT` of a table that is always empty is dropped. |
-| [How will names and rights be resolved?](resolver.md) | Once, by ids, denying by default. It is a design, and not built. |
+| [How are names and rights resolved?](resolver.md) | Once, by ids, denying by default. |
 | [One login for three doors?](logins.md) | Our own SCRAM, and tokens that are signed with a key of each user's. |
 | [How is a shrinking plan drawn?](query-picture.md) | A relation is named by the set of scans and operators in it. |
 | [Whose script does the console's editor show?](console-editor.md) | Only its author's. |
 | [What does the history say of a write?](history-of-writes.md) | The rows that it wrote, and whether it was rolled back. |
 | [How does the console get into the program?](console-build.md) | By a build script, in a crate of its own. |
+| [Which SQL and tools do analysts bring?](borrowed-sql.md) | What was added, and what was left out. |
 
 ## Measuring
 
@@ -108,11 +146,21 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is a ratio timed on a machine that drifts?](timing.md) | A query's variants run in turns, with a cluster for each lie. |
 | [How is a query's time measured?](query-costs.md) | By the wall clock at each change of step, and the processor's at most every 0.5 ms. |
 | [How do we compare with other engines honestly?](peers.md) | Each on its own loaded tables, with half of the new queries held out. [Earlier figures](earlier-benchmarks.md) flattered us. |
+| [How fast are we after narrow rows?](speed-after-narrow-rows.md) | 1.0 to 1.8 times the faster peer's time. One query has doubled. |
 | [Why was the build slow?](build-time.md) | Tree walks and async entry points were compiled again for each use. |
 | [Why did Ballista go?](without-ballista.md) | It supplied only an abort handle. |
 | What did the checks find? | [Runs of the checker, the fuzzers and the simulator](test-runs.md), and of [the independent check](promise-check-runs.md). |
+<<<<<<< main
 | [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
 | [And those since `3936fd77`?](cost-since-3936fd77.md) | A lookup takes 16% more time, and an ordered `string_agg` 27% less. |
 | [Does a record of clients under faults keep the promises?](record-of-044f2de5.md) | No row of 68,464 statements was wrong, doubled or lost. Eight of 35 runs broke a lesser promise. |
 | [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
 | [Which work is in history, and not in the product?](unreleased-work.md) | Features and speed work. |
+||||||| base
+| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
+=======
+| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. The later ones double a lookup in some hiding views, and may cost another tenth. |
+| [What do shorter loops in scans, joins and shuffles gain?](blocks-and-narrow-codes.md) | About 4% of the processor time. |
+| [How fast after joins in place?](speed-after-joins-in-place.md) | From 0.88 to 1.97 of the faster peer's time. |
+| [And on queries that were held out?](held-out-queries.md) | Slower than on those that we tuned to. Three others break the fifth promise. |
+>>>>>>> growth

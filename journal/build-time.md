@@ -33,7 +33,7 @@ Unoptimised, `dialect` was 48.7 MB in 209,000 functions, of which 3.6 MB were it
 | | The program, release | 553 | 120 |
 
 Unoptimised, `dialect` is now 13.1 MB. The program's code went from 263 MB to 236 with the walks, and to 217 with the boxes.
-A crate's unit tests compile it again, so `scripts/test` gains most of these twice. No cold build has been timed since.
+A crate's unit tests compile it again, so `scripts/test` gains most of these twice.
 
 **The walks.** `visit` has the libraries' names, so callers changed their imports and little else. The exceptions are
 `LogicalPlan`'s inherent methods, which a trait cannot shadow. `clippy.toml` forbids the originals, since one new closure would bring a whole copy
@@ -47,6 +47,19 @@ that under `async_trait`'s lifetime bounds the proof is not cached.
 
 **The boxes.** The wrong guess was right about something else. An `async fn` is compiled by the crate that polls it, so the sessions
 were compiled in `server`, and again in the program. A boxed future from a function that is not generic stays in its own crate. It costs one allocation for each statement.
+
+## A whole cold build
+
+This is `cargo build --release --locked -p pivotwell` in a fresh checkout, with the packages already downloaded. Each commit was built once,
+with Rust 1.95, on 32 virtual AMD EPYC cores that ran nothing else. The newer commit has other changes too, such as the query profile.
+
+| | `40717ff6` | `7e7b0577` | New over old |
+|---|---:|---:|---:|
+| Waiting | 692 s | 509 s | 0.74 |
+| Processor, user and system | 8,855 s | 7,375 s | 0.83 |
+| The program's file | 339 MB | 292 MB | 0.86 |
+
+On average the build keeps only 15 of the 32 cores busy.
 
 ## What is left
 

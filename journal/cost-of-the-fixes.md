@@ -1,8 +1,56 @@
 # What did the correctness fixes cost?
 
-Hundreds of bugs were fixed after `2a11e0a`, with no work on speed. By `fdbcb376`, TPC-H and the freight joins were 4 to 8%
-slower, which is within the noise. An insert of one row takes 5.7 ms more, a query through a view 2.9 ms, and a lookup 1.2 ms.
+The fixes after `40717ff6` have one clear cost: a lookup in a view that hides rows by `= (SELECT …)` takes 43 ms, up from 19.
+TPC-H's median is 13% higher and the freight joins' 11%, but the runs were too noisy to confirm or rule out a cost of that size.
+
+Before that, hundreds of bugs were fixed after `2a11e0a`, with no work on speed. By `fdbcb376`, TPC-H and the freight joins were
+4 to 8% slower, which is within the noise. An insert of one row takes 5.7 ms more, a query through a view 2.9 ms, and a lookup 1.2 ms.
 Median regret is about 0.03 higher, and the worst is still above 1.5 now and then with `file_statistics = off`.
+
+## The fixes and the query profile, from `40717ff6` to `7e7b0577`
+
+That commit is "Design one rule of recovery, by cost". The machine and the cluster are as under [Time](#time), with three runs each in
+turn, the old program first. Both programs ran under the benchmark of `3936fd77`. No run failed, and every query's answer equalled DuckDB's.
+
+    scripts/python -m benchmarks.fix_costs --scale 2 --parts tpch short freight catalog hiding decimals
+    scripts/python -m benchmarks.fix_costs --scale 1 --parts spill distincts
+
+Times are medians in milliseconds, with their ranges. A ratio is bold where the two ranges do not overlap.
+
+| Part | `40717ff6` | `7e7b0577` | New over old | In each turn |
+|---|---|---|---|---|
+| TPC-H, all 22 | 2,438 (2,435 to 2,468) | 2,765 (2,141 to 2,940) | 1.13 | 0.88, 1.19, 1.13 |
+| TPC-H 1 | 97 (88 to 103) | 108 (84 to 112) | 1.12 | 0.95, 1.16, 1.05 |
+| TPC-H 2 | 63 (61 to 67) | 79 (51 to 80) | 1.25 | 0.80, 1.19, 1.31 |
+| TPC-H 17 | 94 (88 to 100) | 87 (78 to 112) | 0.93 | 0.83, 1.27, 0.87 |
+| TPC-H 20 | 100 (99 to 103) | 121 (93 to 139) | 1.20 | 0.90, 1.40, 1.20 |
+| The 30 freight joins, true statistics | 2,226 (2,000 to 3,305) | 2,475 (1,959 to 2,546) | 1.11 | 0.98, 1.14, 0.75 |
+| The same, `inverted` statistics | 2,230 (2,006 to 3,228) | 2,439 (2,002 to 2,726) | 1.09 | 1.00, 1.22, 0.76 |
+| A join that spills 422 MiB | 2,326 (2,251 to 2,850) | 2,498 (2,290 to 2,827) | 1.07 | 1.02, 1.22, 0.88 |
+| 200 inserts of one row | 3,771 (2,232 to 4,812) | 3,581 (2,534 to 4,248) | 0.95 | 1.14, 1.13, 0.74 |
+| 200 lookups | 2,391 (1,910 to 2,421) | 1,864 (1,471 to 2,524) | 0.78 | 0.77, 1.06, 0.77 |
+| 200 queries of no table | 453 (374 to 676) | 293 (225 to 609) | 0.65 | 0.60, 1.34, 0.43 |
+| 200 queries through a view | 1,846 (1,718 to 2,865) | 1,859 (1,313 to 2,601) | 1.01 | 0.76, 1.41, 0.65 |
+| A `RANGE` window with an offset | 297 (288 to 355) | 367 (303 to 382) | 1.23 | 1.02, 1.33, 1.03 |
+| `COPY lineitem TO` Parquet | 1,030 (816 to 1,098) | 1,082 (849 to 1,211) | 1.05 | 1.04, 1.18, 0.99 |
+| 100 tables created and dropped | 1,471 (1,294 to 1,849) | 1,603 (1,091 to 1,732) | 1.09 | 0.84, 1.18, 0.87 |
+| 20 lookups in a view that hides rows by `= (SELECT …)` | 387 (265 to 450) | 852 (768 to 1,021) | **2.20** | 2.90, 2.64, 1.89 |
+| The same, by `IN (SELECT …)` | 278 (184 to 335) | 272 (182 to 344) | 0.98 | 0.99, 1.24, 0.81 |
+| 300,000 prices sent to the client | 31 (25 to 35) | 27 (26 to 37) | 0.85 | 1.05, 1.17, 0.73 |
+| The same, as `coalesce(price, 0)` | 35 (25 to 37) | 28 (28 to 40) | 0.81 | 1.10, 1.13, 0.77 |
+| `DISTINCT` aggregates beside `approx_distinct` | 3,719 (3,021 to 3,916) | 602 (553 to 603) | **0.16** | 0.18, 0.16, 0.15 |
+
+**The runs were noisy.** Nothing else ran on the virtual machine, but its host was shared. In the old program's three runs, the virtual
+cores waited 0.1, 0.3 and 4.8 s for the host, and in the new one's 0.4, 3.2 and 1.1 s. The old program's inserts varied twofold.
+
+- **TPC-H may be slower.** The new program was 12% faster in the first turn, which was the quietest, and 19% and 13% slower in the others.
+  The old one's three times were within 2% of each other. The profile's own cost was not isolated, so this needs more runs.
+- **The hiding view** has 3 million rows below it and shows a fifth. With `=` it is now [computed whole](isolated-views.md) for each lookup,
+  so expect the cost to grow with the table. With `IN` a lookup takes 14 ms in both programs.
+- **The `DISTINCT` aggregates** read 150,000 rows of a series, on one worker of two cores and 192 MiB. They are six times as fast, most likely by [the sort that counts bytes](tiny-batches-in-a-sort.md).
+- The `RANGE` window was slower in all three turns, though the ranges overlap.
+
+Not timed were the fixes after `7e7b0577`, regret, Flight SQL, recursions, zones, several coordinators, and loads of CSV.
 
 ## All the fixes up to `fdbcb376`
 

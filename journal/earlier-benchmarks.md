@@ -6,7 +6,7 @@ reading Parquet. That [flattered us](peers.md). [The benchmarks](../benchmarks/R
 The figures are from 32 virtual AMD EPYC cores with 125 GiB. Several benchmarks ran side by side,
 each held by `taskset` to cores of its own, which its coordinator and its client shared. Such
 neighbours still [move a time by up to 30%](timing.md), so compare only times from one table
-row. [`results/`](../benchmarks/results) has each query's medians in milliseconds. Figures are of commit `27485e2`
+row. [`results/`](results) has each query's medians in milliseconds. Figures are of commit `27485e2`
 unless another is named; the few fixes after it were not timed.
 
 Every answer equalled DuckDB's, but for **TPC-DS 49 at scale 3, where one row differs** with
@@ -209,7 +209,7 @@ Freight `10_late_matches` missed the 1.5, with 181 ms against 115. [The journal]
 
 To draw the plot again:
 
-    scripts/python -m benchmarks.plot benchmarks/regret.svg benchmarks/results/{tpch,freight}-20-regret.csv
+    scripts/python -m benchmarks.plot benchmarks/regret.svg journal/results/{tpch,freight}-20-regret.csv
 
 ### Where the estimates were right
 

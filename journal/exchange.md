@@ -56,6 +56,8 @@ It spends 4 to 6 ms of CPU for each MB that it saves, so it pays only where a co
 
 ## Packing
 
+Rows are now packed once, by their writer: see [narrow-rows.md](narrow-rows.md).
+
 On 240 small machines a shuffle moved 22 MB/s for each, with 45% of the core in the kernel. And with
 2 TB on 1,000 of them, one join would store 2.6 GB on a worker that keeps 0.8 GB in memory. So the bytes
 had to go, from memory as well as from the wire.

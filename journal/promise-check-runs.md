@@ -4,7 +4,24 @@
 
 ## Verdicts
 
-Since the catalog got its quorum there have been 14 runs, each on a new seed: ten at `03c774c` and four at `13a5c5e`, with 12,670 statements, 309 faults and 1,915 answers equal to DuckDB's.
+After recovery, stored tables, slicing, the exchange's format and the joins were rebuilt, someone who wrote none of that made these runs, three at a time, beside the full test suite.
+No answer was wrong, no confirmed write was lost, and no worker passed its budget. Notes 16 and up under [the runs](#runs) tell of those that were broken.
+
+| Commit | Runs | Held | Statements | Answers compared with DuckDB's | Confirmed writes | Faults |
+|---|---:|---:|---:|---:|---:|---:|
+| `dc98126` | 3 | 3 | 3,437 | 291 | 1,524 | 109 |
+| `7693689` | 13 | 13 | 15,038 | 1,826 | 6,647 | 307 |
+| `ae53d7f` | 19 | 14 | 26,004 | 3,176 | 11,375 | 485 |
+Four runs of `tests.checker.writes.upkeep` also held, with 60 faults each: seeds 59122 on SQLite and 59124 on PostgreSQL at `ae53d7f`, and 59204 and 59211 at `7693689`.
+Every run of the independent check sets `--reboot-wait-seconds 45`. Only `dc98126` has the last two fixes: `01fc76e`, for note 17, and `00b808b`.
+
+At `3936fd7`, someone who wrote none of its fixes made ten runs, each once and three at a time, beside the full test suite: 10,965 statements, 203 faults,
+4,522 confirmed writes and 1,639 answers equal to DuckDB's. **Eight held**, among them `power_shared` 48109, which had shown p56. Two were broken, by five errors in all that the
+documents do not allow: notes 14 and 15 under [the runs](#runs). Neither was fixed then. No answer was wrong, and no confirmed write was lost. The documents allow 208 more errors.
+None of these runs used `--tamper`. Two runs of `tests.checker.writes.upkeep` also held, with 60 faults each: seed 48320 on SQLite (950 writes, 1,544 queries) and 48321 on
+PostgreSQL (1,371 writes, 2,240 queries). [The last fixes were also reviewed](#review-of-the-last-fixes).
+
+Before that, the catalog's quorum had 14 runs, each on a new seed: ten at `03c774c` and four at `13a5c5e`, with 12,670 statements, 309 faults and 1,915 answers equal to DuckDB's.
 **13 held**, one of them only once the judge was mended, and one found [p56](bugs/p56-replicas-refuse-all-after-a-power-cut.md). No answer was wrong, and no confirmed write was lost.
 Six were made at a load of about 100 on 32 cores, and so have few statements. None met the 55000 of a missing proof, and none has zones or takes commits back under a query.
 
@@ -28,6 +45,15 @@ The 25 runs that had shown a bug at `2a11e0a` were made again, 16 on `a12c702` a
 
 [The list](../tests/promises/PROMISES.md) has a verdict for each promise and each admitted limit. After those 110 runs, 26 of its 127 were broken by open bugs, 52 held in the
 random runs and 21 in a scene, and 28 were mended by the word of their bugs' tests.
+
+### Variants of the workload
+
+The workload has no range joins or lookups, and few small inserts. Some runs therefore replaced its queries, by a wrapper that is not in the repository. Faults and judge were unchanged.
+
+| Variant | What it sends |
+|---|---|
+| *joins* | Inner and outer joins on a range, a band and an `OR`; `EXISTS` on a hot key and a range; `ASOF JOIN`; a correlated `max`; wide rows under `ORDER BY … LIMIT` and a filtered window; and lookups of three tables and of hot keys, with default settings. Seed 59131 logged 22 `change_algorithm`s, and pivots of a late fetch in 26 queries. Whether a lookup ran as one task was not recorded. |
+| *inserts* | Ten writers in place of three, and one reader in place of four. Nearly every source of a write has three rows, so that commits can form groups. |
 
 ### Errors that the documents allow
 
@@ -87,6 +113,17 @@ At `04ec524` all 39 of `test_directed.py` passed. At `8357d6a` 28 of 31 had. One
 an overflow in the referee's own query, and an answer that outgrew its worker's disk and then led to too few takeovers. p28 was found by reading,
 and confirmed with a worker of `2a11e0a`.
 
+### Review of the last fixes
+
+By reading `3936fd7`, and by light tries of it.
+
+| Change | Verdict |
+|---|---|
+| p56, in `Folder::extend_replica` | No way was found to cover up a commit. The stored id is passed over only if the replica's head has a higher revision, and the replica then checks the record against that head under its own lock. The disk so takes what it would have taken had the id been synced. No test has a divergent record meet such a disk. |
+| "Take only a cast that changes no value for a series' key" | Right. 140 of 140 tries kept the series' order: seven `TRY_CAST`s of ten series, under `array_agg` and `row_number`. At `13a5c5e`, 90 did. |
+| The test of `substring` with two untyped arguments accepts 0A000 | Accepted. It was an expected failure, and it still fails on a wrong value, which is what the program gave. It does not show that `SIMILAR` patterns work: they are refused, as the manual and the changelog say. Another test requires the refusal's hint. |
+| Untyped parameters | 76 of 85 tries equal PostgreSQL, against 61 at `13a5c5e`. None gave other rows than PostgreSQL. Three are answered where PostgreSQL refuses. Six are the 0A000 of `substring`, one of them on a `bytea`, where PostgreSQL reads positions. That one failed before too, with 42883. The four wrong answers that `test_any_first_use_decides_the_type_of_text` expects remain. |
+
 ## Runs
 
 Every run is here, the latest commit first. Faults were begun for 90 s unless it says otherwise. "Allowed" counts the errors that a fault
@@ -95,6 +132,51 @@ A + marks a developer's build of that commit with `d7019ed`, `1a2ffa9` and `f6f5
 
 | Commit | Scenario | Seed | Statements | Faults | Allowed | Result |
 |---|---|---|---|---|---|---|
+| `dc98126` | `spills` `--seconds 60` | 59104 | 1,209 | 27 | 0 | held |
+| `dc98126` | `spills` `--seconds 60` | 59301 | 946 | 28 | 0 | held |
+| `dc98126` | `storm` `--seconds 60` | 59302 | 1,282 | 54 | 11 | held |
+| `7693689` | `blackout` `--seconds 60` | 59208 | 703 | 21 | 72 | held |
+| `7693689` | `coordinators` `--seconds 60 --tamper` | 59201 | 709 | 13 | 9 | held |
+| `7693689` | `disks` `--seconds 60` | 59212 | 1,265 | 19 | 0 | held |
+| `7693689` | `lossy` `--seconds 60` | 59213 | 1,401 | 19 | 6 | held |
+| `7693689` | `mixed` `--seconds 60` | 59209 | 642 | 12 | 6 | held |
+| `7693689` | `power_shared` `--seconds 60`, variant *inserts* | 59206 | 1,873 | 32 | 71 | held |
+| `7693689` | `recoveries` `--seconds 60` | 59205 | 1,253 | 16 | 0 | held |
+| `7693689` | `retirements` `--seconds 60` | 59214 | 1,259 | 27 | 0 | held |
+| `7693689` | `spills` `--seconds 60` | 59104 | 1,282 | 27 | 0 | held |
+| `7693689` | `spills` `--seconds 60` | 59207 | 1,183 | 25 | 0 | held |
+| `7693689` | `storm` `--seconds 60`, variant *joins* | 59203 | 1,229 | 54 | 20 | held |
+| `7693689` | `workers` `--seconds 60` | 59202 | 1,136 | 20 | 0 | held |
+| `7693689` | `workers` `--seconds 60 --kinds term pause kill` | 59210 | 1,103 | 22 | 0 | held |
+| `ae53d7f` | `backups` `--seconds 60` | 59114 | 1,240 | 13 | 5 | held |
+| `ae53d7f` | `blackout` `--seconds 60` | 59105 | 730 | 22 | 68 | held |
+| `ae53d7f` | `coordinators` `--seconds 60` | 59121 | 531 | 15 | 11 | **broken**: a mistake of the judge (16) |
+| `ae53d7f` | `database` `--seconds 60` | 59115 | 498 | 17 | 3 | held |
+| `ae53d7f` | `disks` `--seconds 60` | 59106 | 1,619 | 23 | 0 | **broken**: a mistake of the judge (16) |
+| `ae53d7f` | `lossy` `--seconds 60`, variant *inserts* | 59132 | 2,452 | 11 | 15 | held |
+| `ae53d7f` | `power_shared` `--seconds 60` | 59113 | 1,145 | 38 | 77 | **broken**: a mistake of the judge (16) |
+| `ae53d7f` | `quorum` `--seconds 60` | 59116 | 1,901 | 14 | 32 | held |
+| `ae53d7f` | `recoveries` `--seconds 60` | 59111 | 904 | 21 | 5 | held |
+| `ae53d7f` | `relays` `--seconds 60` | 59107 | 2,072 | 38 | 0 | held |
+| `ae53d7f` | `retirements` `--seconds 60` | 59102 | 2,071 | 23 | 0 | held |
+| `ae53d7f` | `spills` `--seconds 60` | 59104 | 2,097 | 27 | 0 | **broken**: five needless 53200s (17) |
+| `ae53d7f` | `spills` `--seconds 60` | 59142 | 1,065 | 23 | 0 | held |
+| `ae53d7f` | `storm` `--seconds 60`, variant *joins* | 59131 | 1,131 | 58 | 24 | held |
+| `ae53d7f` | `storm` `--seconds 60 --tamper` | 59103 | 1,656 | 50 | 14 | held |
+| `ae53d7f` | `types` `--seconds 60` | 59123 | 1,101 | 36 | 22 | held |
+| `ae53d7f` | `workers` `--seconds 60`, variant *joins* | 59136 | 1,450 | 15 | 0 | held |
+| `ae53d7f` | `workers` `--seconds 60` | 59101 | 848 | 20 | 0 | **broken**: a mistake of the judge (16) |
+| `ae53d7f` | `workers` `--seconds 60 --kinds term pause slow cut_link` | 59134 | 1,493 | 21 | 0 | held |
+| `3936fd7` | `backups` `--seconds 60` | 48311 | 1,759 | 12 | 2 | held |
+| `3936fd7` | `blackout` `--seconds 60` | 48304 | 731 | 22 | 66 | **broken**: one 40001 of an `EXCEPT ALL` (14) |
+| `3936fd7` | `coordinators` `--seconds 60` | 48312 | 867 | 18 | 4 | held |
+| `3936fd7` | `database` `--seconds 60` | 48303 | 550 | 15 | 2 | held |
+| `3936fd7` | `disks` `--seconds 60` | 48314 | 1,572 | 24 | 0 | held |
+| `3936fd7` | `lossy` `--seconds 60` | 48313 | 1,433 | 9 | 7 | held |
+| `3936fd7` | `power_shared` `--seconds 60` | 48109 | 1,148 | 32 | 51 | held |
+| `3936fd7` | `power_shared` `--seconds 60` | 48301 | 1,219 | 30 | 62 | held |
+| `3936fd7` | `quorum` `--seconds 60` | 48305 | 408 | 17 | 8 | **broken**: four 55006s after a cut of 7.5 s (15) |
+| `3936fd7` | `recoveries` `--seconds 60` | 48302 | 1,278 | 24 | 6 | held |
 | `13a5c5e` | `alone` `--seconds 60` | 48203 | 508 | 14 | 82 | held |
 | `13a5c5e` | `mixed` `--seconds 60 --tamper` | 48201 | 1,051 | 14 | 5 | held |
 | `13a5c5e` | `power` `--seconds 60` | 48202 | 1,209 | 26 | 52 | held |
@@ -490,3 +572,86 @@ p21 to p25, p29, p31, p32, p35, p42, p49, p51 to p53 and m8 were found here. [Th
     had last crashed 25 s before, and alarmed no other coordinator. Nine statements failed, which breaks C7. No answer was wrong and no write was lost. That is p53.
 13. The new excuse for a missing quorum read the sets of replicas from `cluster.log`, but a node's first run logs to `logs/`. So it knew no set, and excused nothing: one 53000 and
     two 08007s, each after 45 s with two of four replicas away. `--tamper` also called `stale_table` missed, since the record had one look at a table and the forgery changed nothing.
+14. All workers were killed three times during a cursor's `EXCEPT ALL`, which had released 1,637 rows when it ended. It failed with p18's 40001, which blames a `LIMIT`, a window with ties or a
+    volatile function. The query has none. `typing/sets.rs` numbers the copies of each row with `row_number`, which, by reading, counts as a window with ties. The documents do not
+    name that case. It is not new. To see it, put `EXCEPT ALL` or `INTERSECT ALL` of 600,000 wide rows under an `ORDER BY` in `test_p18_…`: both fail, also on the program
+    from before the quorum, and plain `EXCEPT` goes on. Without the `ORDER BY` all three went on.
+15. A coordinator was cut off from the catalog's database for 7.5 s, half a second after the database had come back from a crash. It logged a failed renewal of its lease only 10.2 s after
+    the cut began, and 2.7 s after it had healed. The other coordinator failed its queries 0.1 s later, and 0.1 s after that it had the catalog again. Four statements got 55006.
+    The documents allow that after 10 s, and the judge after 8 s, where this fault counted 7.94 s. The judge was left as it is. The likely cause is a renewal that waits on
+    a dead connection for the 10 s of `TIME_TO_ANSWER`, which `40717ff6` has too. It was seen once, and not tried on an earlier program.
+16. `true_counts` took a query with one written join to have no other, and bounded each count by that join's filtered inputs. Late columns add a join with the whole table, so
+    it rejected true counts, such as the 200,000 rows of `scans`. All else held in those four runs. The judge of `7693689`, which judged that commit's runs, accepts all four records, but
+    allows any count up to a table's size. `307e0b2` is stricter. It accepts three, and still rejects the true count of 59101, since it expects no fetch in a query with `EXISTS`.
+17. Five spilling joins and windows failed with 53200, each for an allocation of about 15 MiB on a worker of 256 MiB. The same queries had finished at other times in the run, so this breaks E1.
+    The size matches the exchange writer's run of 16 MiB, which is now one allocation and which no retry made smaller. That cause was found by reading.
+    It looks new. The program from before the rebuilding held on seeds 59104 and 59142, and started a task again for memory once in each. `95e3a04` held on 59104, with 6 such starts. The broken run had 62,
+    but also twice their statements. **`7693689` has no fix for it**, so its two runs of `spills` that held show only that the failure is a race. The fix is `01fc76e`.
+    Two runs with it held, at `dc98126`. That does not prove it, since three of four held without it.
+
+## After joins in place, changed rows and the gateway
+
+The checker wrote none of the code. All 23 runs had fresh seeds, on a machine whose load was mostly between 40 and 140.
+None had a wrong answer, a lost or doubled write, a hang or a passed budget. The highest peak was 235 of 256 MiB.
+One query failed where the documents promise that it goes on: [a drain races its reader](bugs/a-drain-races-its-reader.md). That is open.
+
+### What is promised, and how it was checked
+
+| Promise | Check |
+|---|---|
+| Exact rows, each sent once, also from joins in place and their pivots, groups without a shuffle, broadcasts along a tree, skew by key and divided windows | Against DuckDB. For a window with ties, that its numbers and neighbours fit one order. |
+| The memory budget, and a record of every pivot | Each worker's `VmHWM`, and a row for each plan version. |
+| A load with strays, `UPDATE`, `DELETE`, `MERGE`, `CLUSTER BY` and `VACUUM` lose and double nothing | On 1.8 million rows: each command's count, then a grouping and a join, against DuckDB. |
+| A gathered insert is whole, visible once confirmed, and gets only its own error | Eight feeders, with 3% repeated keys. All is read back after a kill of all coordinators and workers. |
+| `COPY FROM STDIN` adds all rows or none | The same reading. A fifth of the copies end on a bad line. |
+| Behind a gateway, one fault of a coordinator costs only an open transaction's changes | Errors by cause, below. **Broken once.** |
+| The fifth promise | Not checked: it needs an idle machine. |
+
+### The runs
+
+*Directed* runs used a script that is not kept. It kills and pauses two nodes at a time, for up to 5 s, and stops coordinators with SIGTERM.
+
+| Commit | Run | Seed | Statements | Result |
+|---|---|---|---|---|
+| dd7a4087 | `gateway`, `gateway_storm` | 73102, 73106 | 490, 1,018 | Held |
+| | `spills`, `changes` | 73104, 73107 | 609, 804 | Held |
+| | The write checker with changes | 73301 | 1,006 | Held |
+| | Directed: reads and writes, with and without a gateway | 73201, 73202 | 2,255, 3,156 | Held |
+| | Directed: trees and joins in place on 20 workers | 73203 | 56 | Held |
+| c12c15ef | `gateway`, `coordinators`, `spills` | 73222, 73226, 73224 | 660, 863, 1,593 | Held |
+| | The write checker with changes | 73302 | 1,120 | Held |
+| | Directed: divided windows, under 48 kills and 20 pauses of workers | 73211, 73214 | 119, 13 | Held, with no error |
+| | Directed: the same through a gateway, while coordinators fail too | 73212 | 77 | **One needless 40001** |
+| | Directed: the same under 32 drains alone, to repeat that error | 73216, 73217 | 14, 33 | It did not repeat |
+| | Directed: trees, joins in place and 108 splits by key on 20 workers | 73213 | 297 | Held, with no error |
+| | Directed: reads and writes, with and without a gateway | 73215, 73218 | 382, 657 | Held |
+| 4e435119 | `gateway_storm`, `changes` | 73232, 73233 | 1,158, 843 | Held |
+| | Directed: reads and writes through a gateway. No window was divided. | 73231 | 3,005 | Held |
+
+`spills` 73224 was begun twice. The first was stopped within seconds, unjudged, to look into the failure.
+
+### The errors that faults caused
+
+These are of the last two commits, in the runs in which coordinators failed, but for the write checker's.
+
+| | Statements | Errors |
+|---|---|---|
+| Through a gateway | about 5,200 | 8, all 40001: six transactions lost their changes, one stream met two faults, and one met the race. |
+| Direct | about 2,450 | 118: 114 lost their coordinator to a kill or a drain, three were sent on to another, and one found the catalog away. The directed runs also had 40 refused logins. |
+
+### Old tests that changed since 49744973
+
+No assertion on an answer, a loss or a budget was removed or loosened. This is by reading.
+
+| Test | Verdict |
+|---|---|
+| `true_counts` | Stricter, with one exception. After a swap or a reorder, a fetch's sealed count may be anything up to its table's size. Before, it had to be that size, or at most the join's larger side. |
+| p17, p27 | They now test another promise, that of the gateway. A direct connection is as before, and is listed as a limit. |
+| p52, a20, a31 | The same assertions, no longer expected to fail. p52 and a31 are long, and were not run in this check. |
+| `--catalog-wait-seconds 45` | It keeps the scenarios as strict as they were. So none runs the new default, which `test_catalog_wait.py` covers. |
+| The simulator's lookups | The same 3,000 seeds are judged. A rare branch may now be reached within 30,000, which is a looser demand on the workload. |
+| The thrash checker | The same for the old kinds of pivot. Each `shuffle_to_in_place` must be paid for, and so allows six more pivots, within the same cap. |
+| The exchange's memory tests, and `lost` in `harness/disks.py` | As strict. |
+| `test_membership.py` | As strict: it waits for the state `lost`, where it waited for the row to go. |
+
+Not checked: losses of power, faults of over 30 s, more than 20 workers, the placement of stripes, that `VACUUM` erases bytes, and TLS through a gateway.

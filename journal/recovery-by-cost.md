@@ -1,11 +1,18 @@
 # One rule of recovery, by cost
 
+<<<<<<< main
 **[What was built](#what-was-built) is the part that progress needs.** The rest is a design, whose numbers no run has tested.
 "Today" below is the code of `3936fd77`, before that part.
 
+||||||| base
+**This is a design. None of its steps is built, and its numbers for the rule are proposals that no run has tested.**
+What it says of today's code was read from the code.
+
+=======
+>>>>>>> growth
 ## The problem
 
-A worker that is late costs far more than its lateness.
+A worker that was late cost far more than its lateness. [False alarms on one machine](false-alarms.md) has the baseline.
 
 | Seen at `40717ff6` | Time | Ideal |
 |---|---:|---:|
@@ -14,146 +21,126 @@ A worker that is late costs far more than its lateness.
 | The same pause every 10 s | Unfinished at 180 s | 59 s |
 | A hot key, no fault: a healthy worker was dropped in 10 of 16 runs | 79 s | 57 s |
 
-## What the code does today
-
-Four verdicts lead to `do_without` in `scheduler/src/execution/recovery.rs`. None of them knows how much work is at stake.
-
-| Verdict | Given when | Ends |
-|---|---|---|
-| Silent | No heartbeat for 0.75 s, or longer in a large cluster (`timeouts.rs`) | When the worker speaks |
-| Cut off | Two or more workers lack any link to many peers (`links.rs`) | When the links heal |
-| Slow | Twelve readers, or a quarter of the workers, complain within a second (`slow_holders.rs`) | Never, for that query |
-| Left | Its stream has ended | Never, rightly |
-
-A fifth path, `Failure::Unreadable`, excludes the holder for the rest of the query and loses all its outputs, on one reader's word.
-
-Five things then turn 1.5 s into a minute.
-
-1. `do_without` abandons the worker's running attempts, though they would go on after the pause.
-2. `stop_readers` abandons every attempt that reads from the worker. In a shuffle that is all of them.
-3. `ensure_inputs` lets no slice of a stage start while one output of its input is lost. So the whole cluster
-   turns to recomputing, and each recomputed slice needs its own inputs, which the worker also held: back to the scans.
-4. `recompute` reopens *all* lost outputs at once, and sends `Order::Cancel` for each. The worker deletes them as soon as it wakes.
-5. `restore_outputs` gives back only outputs whose slices were not reopened, which after 4 is none that matter.
-
-So the damage is done in the step in which the verdict is given, and a longer timeout only moves the cliff.
+Three verdicts (silent, slow, cut off) each abandoned the worker's attempts, stopped every reader, reopened all of its outputs and had them deleted.
+The damage was done in the step of the verdict, so a longer timeout would only have moved the cliff.
 
 ## The rule
 
-> Waiting for a holder has cost the query some slot time. Spend as much again, and no more, on a second source for the
-> outputs that are being waited for. Stop nobody, and delete nothing.
+> Spend on doing without a worker about as much as waiting for it has cost. Stop nobody, and delete nothing.
 
-This is the ski-rental rule. If the holder comes back, the waste is at most the time that it had already cost. If it never
-does, the query has lost at most twice the cost of recomputing. Neither bound needs to know why the holder is late.
+It is the ski-rental rule, applied to each thing that can be given up. The code is in `scheduler/src/execution/late_holders.rs`.
 
-For each query and holder, keep one account:
-
-- **Stalled**: the slot time for which attempts could do nothing but wait for this holder. Readers measure it and heartbeats
-  carry it, in place of `slow_sources`. It leaks away with a half-life of about ten seconds, so a verdict expires by itself.
-- **Spent**: the expected time of the second sources that were started for it. `Timing::busy` and the slice's weight give that.
-  Count the lineage too: the inputs of that slice which are on the same holder.
-- Start the next second source while `spent + its cost <= stalled`. Take the outputs that running attempts wait for first.
-- A holder that is known to be gone has an unbounded account. That is today's recovery, and it must stay as quick.
-
-Two corrections are needed.
-
-- **A busy holder is not a slow one.** With a hot key, readers wait for the holder that has most of their bytes, and a second
-  source would have the same bytes. Count a wait only by the part that the median holder's bytes a second do not explain.
-  Today's `SlowSources` allows time by all rows of the outputs (`Request::most_rows`), and not by those selected.
-- **Load must not feed on itself.** Under overload everybody waits. So second sources for holders that still answer take
-  at most one slot in sixteen of the cluster, over all queries, and rank as speculative attempts do.
-
-The bound on waste is loose. When every slot waits, a pause of 1.5 s buys 1.5 s of the whole cluster. That is harmless only
-if the second sources run in the cores that the waiting readers leave idle. So **a waiting reader must give up its slot**, or
-the stalled cluster has no room in which to help itself. `Worker::has_room` does not know of waiting readers today.
-
-A short query needs no case of its own: its outputs cost milliseconds, so the first heartbeat that reports a wait pays for all of them.
-
-## Which attempt a reader may use
-
-Two attempts of a repeatable slice have the same rows, but in another order, and partial groups may be cut differently
-(`Stage::repeatable`). Each bucket means the same in both, and nothing finer does. So a reader takes each bucket of an output
-whole from one attempt.
-
-| What we learned | Consequence |
+| What is given up | When |
 |---|---|
-| A reader sends one request to a holder for all its outputs there. The pages of the reply merge them, and say neither output nor bucket (`exchange/src/wire.rs`). | Today the only whole unit is the reply. |
-| A reader hands each page on as it arrives. | Once one page has gone on, the reader cannot change source. The attempt must run again. |
-| The worker can already run an attempt again by itself, for memory (`worker/src/attempt.rs`). | Use that path, without a report to the coordinator. |
-| An attempt keeps the manifests that it arrived with. | A running reader needs a way to hear of a new source. |
-| A cursor holds its outputs once it is open. | Deleting the loser of two sources cuts no reply short. It fails only later requests. |
-| Partial groups are never read by `Selection::Shares` (`planner/src/legality.rs`). | Two readers may use different attempts. That already happens after a recomputation. |
-| Two attempts may differ in their count of rows, and the holder checks the manifest's count. | Each source has its own count. |
-| A relay's copies are already several lists of the same rows, and `manifest_for` gives each worker one. | One lost copy now holds up every reader. It should only change the list. |
-| A replica of an unrepeatable output has the very same rows. | It is a second source at no cost. Such an output is never recomputed on suspicion. |
-| A page of the result that the client has begun cannot be replaced. | Results keep today's rule. |
+| A silent worker's attempt | Its silence is as long as the attempt had run |
+| Waiting for a silent holder: new readers are held, and second sources begin | A quarter of the attempts wait for nothing else, or the silence is longer than all its work for the query |
+| Waiting for a slow holder: one second source | Readers have lost as much slot time as it will take |
+| A reader in the middle of a moved output | It has waited as long as it had worked |
+| A reader of a silent holder, for its memory | It has waited three times as long |
 
-## Steps
+Readers follow `Move`s, which name an output by its old attempt. So a manifest is never sent again for one, and excerpts and relays' copies need no case of their own.
+A page ends with an output where it can, and says so. Only there does a reader change holder.
 
-Each works by itself, and should be measured by itself.
+### Where the first design was wrong or too much
 
-1. **Keep the old output until its replacement commits.** Move the `Order::Cancel` from `recompute` to the commit. Let
-   `restore_outputs` take back a slice that is waiting or running again, if all its outputs are with the returning holder: set it
-   to `Committed`, and dismiss the new attempts. A slice that was reopened only as lineage must be taken back too.
-   This touches only the scheduler, and removes 4 and 5 above. Beware:
-   - Only repeatable outputs. For the others `recompute` has released broadcasts and abandoned readers.
-   - An excluded holder has failed a read, and its outputs stay lost.
-   - `attempts_retried` and the profile's discards are counted at reopening, and the simulator requires them to agree.
-     `place_one` also uses that counter to notice that a stage has begun to wait.
-   - The reopened slice's stage may have had its relays resumed. They must be retired again.
-2. **Reopen by the account.** For a silent holder the scheduler can count the stalled slot time itself: the slots that
-   `ensure_inputs` keeps idle. Reopen outputs only as that pays for them. It still needs no new message.
-3. **Stop nobody.** Leave the silent worker's attempts running, and race them: `race_stragglers` needs only to take silence for
-   lateness. Leave readers running, and have them wait for as long as the coordinator has not called the holder gone. Today
-   a read fails after `Pace::patience`, 2 s, which excludes the holder. Waiting readers give up their slots.
-   Until step 5, stop a reader when a replacement for what it waits for has committed.
-4. **Two sources in the ledger.** `OutputEntry` gets a list of committed attempts, and a slice a state in which it is committed
-   and running. Invariant 4 of `ledger/invariants.rs` becomes: every source is a committed attempt of its slice. `lost` then means that an output
-   has no source at all. A manifest names the preferred source, and changes reach workers as deltas, since today each commit
-   drops `Published` and has whole manifests sent again, 5 MB each at 770,000 outputs.
-   A second source needs a journal entry of its own, at the end of `Entry`, which postcard encodes by position.
-   The planner must not be told of it: for a repeatable output `recommit` changes no estimate.
-5. **Readers change source.** A request from which no page has gone on is simply sent to the new holders. Otherwise the
-   attempt runs again. Teach the simulator's workers the same, with `splits_groups` on, before the real ones: a reader that
-   mixes attempts within a bucket must give a wrong answer there.
-6. **Finer units, if step 5 runs too many attempts again.** The holder ends a page at the end of an output, and says so. The reader holds back
-   the pages of an unfinished output, within its window of 1 MiB. It keeps the whole ones and discards the rest.
-   An output's part that is larger than the window is divided at buckets, or else streams and falls under step 5.
-7. **Delete the verdicts.** Readers report stalled time. `Complaints`, `Rests`, the review's `do_without` and the slow half of
-   `Exclusions` go. A failed read loses only the output that it names, unless the holder has left. Silence still keeps new tasks from a worker.
-8. **Copy ahead of a fault.** `ledger/replicas.rs` already copies any exchange to a second worker. Ask it for a repeatable
-   exchange when the lineage's cost, times the chance of losing a holder before the last read, is above the cost of the copy.
-   Readers must not wait for these copies, as they do for unrepeatable outputs. A draining worker's outputs have a chance of one.
+| It proposed | What was built |
+|---|---|
+| An account for silent holders too | None. Second sources that are called off when the holder speaks cannot cost more than its silence. |
+| Several sources for each output in the ledger, and a new journal entry | One source. A second one commits as a recomputation does, and the old output is merely not deleted. |
+| Readers hold back the pages of an unfinished output | They hold nothing back, which would cost memory on every calm read. They read on to the output's end, or run again. |
+| Judge a holder by its bytes a second against the median holder's | All readers queue at whichever holder is slowest, however slightly, so each of its replies looks up to 16 times slower on 512. A reply is now compared with the *whole read* (`protocol/src/stall.rs`). |
 
-Steps 1 to 3 should be enough for the pauses. The false alarms on 512 machines need the first correction above, which can be
-made in `exchange/src/slow_sources.rs` at any time, and then steps 4, 5 and 7.
+## What went wrong on the way
+
+- **Second sources were starved, or read from the holder that they were to replace.** Readers took each free place, and a stored file's copies were ordered after the attempt had begun,
+  so the slow holder was still asked first. With a slow holder among five simulated workers: 3.0 times the calm run at first, 2.4 with a place beside the slots,
+  and 1.35 with the order mended and a slice priced by its busy time. Raising the bar for "busy with a hot key" from 1.5 to 2.5 times the mean was a wrong guess at this, and gained nothing here.
+- **Forgiving after 3 s** called off 47 running second sources in one run. Readers cease to stall just because second sources have their cores. It is 30 s now.
+- **The timed simulator delivered a reply in one piece,** so every long reply seemed to lag, and up to three workers were blamed on 240. With pages, none is. That changed the model and not the engine, so the test bed is the judge.
+- **The test bed still blamed four workers** in three of five calm runs. We take them for the holders of the hot bucket, which sift all of it for each share. Readers of shares are no longer counted.
+- **A full link looks silent.** A read from the slow holder timed out, which lost all of its outputs on one reader's word: 2.0 times the calm run on 64. Such a read now waits while that is cheaper.
+- **A stalled broadcast was put down to every attempt on its worker,** including the second source that would have ended the stall. A story found it.
+- **A draining worker was let go while a copy that nobody needed still read from it.** Five of 1,000 seeds found it.
+- **A query that fitted the disks alone could fail after the others had made room,** since its outputs had piled up on one worker meanwhile. It now drops them, forgets which workers it avoided,
+  and places them afresh. And one that never fits was kept waiting by the room that others kept freeing. After 2 s it must now take another remedy (`a33710ce`).
+- **A late copy was raced on the worker that had the original.** Both copies of an unrepeatable output then lay on one worker, and its crash ended the query with 40001.
+  Four of the simulator's tests found it. Such a race now never goes to that worker (`37669b9a`).
+
+## Measured
+
+The machine was shared, at a load of 50 to 150, so judge real runs by their counts.
+
+### The timed simulator, with no fault
+
+`timed alarms WORKERS 30000000 SEEDS`: the even join, and the skewed one.
+
+| Workers | Seconds before | After | % repeated before | After |
+|---:|---|---|---|---|
+| 64 | 15, 15 | 15, 15 | 0.6, 1.0 | 0.6, 1.0 |
+| 240 | 28, 33 | 20, 19 | 21, 22 | 2.0, 0.9 |
+| 512, two seeds | 139, 129 | 24 to 29, 24 to 25 | 55, 53 | 2.7 to 3.2, 1.0 to 1.9 |
+
+The rows of 64 and 512 are from before replies came in pages. What the even join still repeats is races of stragglers, so it **misses the aim of 2%** on 512.
+
+### The timed simulator, with faults
+
+`timed faults 5 120000000 3` and `timed faults 64 30000000 3`: time over the calm run's, the median seed and the worst.
+
+| Scene | Five workers | Aim | 64 workers | Aim |
+|---|---|---|---|---|
+| A pause of 1.5 s every 10 s | 1.05, 1.05 | 1.15 | 1.00, 1.00 | 1.15 |
+| Frozen for good at 60% | 1.34, 1.43 | 1.44 | 1.07, 1.14 | 1.17 |
+| Lost at 50% | 1.32, 1.36 | 1.44 | 1.09, 1.10 | 1.17 |
+| Lost at 90% | 1.27, 1.38 | 1.44 | **1.18, 1.44** | 1.17 |
+| An eighth lost | | | 1.24, **1.38** | 1.31 |
+| A holder that serves for 3% of its time | 1.35, 1.43 | | 1.12, **1.24** | 1.15 |
+
+Most are from before the copies below. With those, restarts that overlapped took 1.55 on five workers. The scene now waits for each drain, and was not timed again.
+
+### Real processes
+
+`benchmarks.recovery`, with the flags of the baseline. Every answer was exact.
+
+| Scene | Seconds | Over calm | % repeated | Baseline |
+|---|---|---|---|---|
+| Five, calm | 70, 71 | | 0, 0 | 0 to 3.3% |
+| Five, pauses | 74, 76 | 1.05, 1.08 | 0.5, 0 | Unfinished at 180 s |
+| Five, slow holder | 131, 111 | **1.85, 1.57** | 21, 11 | 1.26 to 1.42 |
+| 64, calm | 14 to 17 | | **1.2 to 2.9** | 16 to 19 s, 3.6 to 6.1% |
+| 64, pauses | 17, 15 | 1.06, 0.91 | 1.5, 2.7 | 3.3 to 6.7% |
+| 64, slow holder | 15, 32 | 0.94, **2.01** | 1.7, 11 | 1.06 to 2.43 |
+| 64, 15% of links cut | 18, 19 | 1.09, 1.15 | 2.5, 1.4 | 4.9 to 5.2% |
+
+These runs led to the two corrections for hot buckets and full links above, and **were not repeated after them**. So a slow holder among five workers may still cost more
+than it did: the rule first loses as much as a second source costs, where the old verdict struck at once. Losses, restarts, 240 workers and a query of fifteen minutes were not run.
 
 ## Recovery in time linear in the loss
 
-This is independent of the rule, and should come first. A shuffle of 770,000 slices that did without one of eight holders
-recomputed 13 slices a second. These are the places whose cost grows with what exists, and not with the event.
+`ensure_inputs` sorted all lost outputs at each placement, and each reopened slice walked all running attempts. An exchange now lists the lost outputs that are
+*unattended*, which is empty after the first placement, and readers are stopped once for all. `ensure_replicas` looks only at unfinished copies.
+A verdict, a failed read and each tick of a drain still walk the query's outputs once.
 
-| Place | Costs | Paid | Cure |
-|---|---|---|---|
-| `ensure_inputs` copies and sorts all lost outputs, and `take_up_standbys` walks them | The lost outputs | At each placement that reaches the reader, so about once for each recomputed slice | See below |
-| `recompute` calls `stop_readers` | The running attempts | For each lost output | Gather the positions, and call it once after the loop |
-| `recompute` looks through the pages, and for an unrepeatable output through all readers' slices | Those | For each lost output | Once for each call of `ensure_inputs` |
-| `Ledger::holder_of` searches for an attempt | The exchange's outputs | For each failed read | An index by holder, or the position in the failure |
-| `lose_outputs`, `relies_on` | All outputs of the query | For each verdict; at each tick while a worker drains | The same index |
-| `ensure_replicas` looks at every copier's slice | The replicas | For each placement of a reader | Count the unfinished ones |
+The shuffle of 770,000 slices, which had recomputed 13 slices a second, was not run again.
 
-The first is the quadratic one. `ensure_inputs` has work to do only for a lost output whose slice is still `Committed`. So divide
-`ExchangeEntry::lost`: keep, for each writing stage, the set of those positions, and a count of the ones that are being
-recomputed. `lose_outputs` adds to the set, `reopen` moves from the set to the count, and a commit lowers the count.
-`ensure_inputs`, `take_up_standbys` and `restore_outputs` then walk only the set, which is empty after the first placement.
-That changes no action, so the check below applies. Make the set's contents a sixth invariant of the ledger.
+## Copies ahead, and draining
 
-## How to show that a change alters no decision
+The copier of unrepeatable outputs now copies any output on request, and readers turn to the copy by a `Move`. A draining worker hands over what the plan still names.
+A sealed exchange is copied if the losses expected in a time as long as the query's age, times the cost of one, exceed 10 ns a byte. That price is an estimate, and was not measured.
 
-In the simulator's `World::step`, fold the time and the `Debug` text of each action into a hash, and for `Action::End` the
-outcome, the totals and the profile. Compare the hashes of the same seeds before and after. The reshaping of `Run` into
-`QueryExecution` was checked so, on 1,000 seeds of all six kinds. The first comparison differed in a few seeds, though all
-passed: a rename had also changed the hints of three errors, such as "Run the query again."
+The cost of a loss was at first found for each exchange by itself, with a search of all stages at each step. In a recursion of 3,000 rounds that held the
+scheduling thread for minutes, which `test_m1_a_write_outlives_a_zone_of_any_size` showed. One pass now prices all exchanges.
+Letting copies go first had a like fault: each step of a placement searched all wanting stages. That was 85% of the coordinator's time while a recursion
+of 4,000 rounds was recomputed, and a test of 46 s passed its limit of 120. The next stage is now looked up.
+
+**A copy decodes, hashes and writes again,** so for the output of a plain scan it costs as much as recomputing. It gains only where more work lies behind an output.
+Moving the stored bytes as they are would be several times cheaper, and is the next step.
+
+## Scratch space
+
+The worker's rule is as it was: at 90%, the largest query of the user who has most is refused. But the coordinator now treats that as a request (`scheduler/src/scheduler/scratch.rs`).
+We did not pause queries ahead of a refusal, since their need is unknown until they have it. The price is the suspended query's work so far.
+Consumed exchanges are deleted only under pressure, because without them a lost worker costs whole stages and not its share of them.
+One of 2,000 seeds failed a query at its first refusal, we think on a heartbeat older than the other queries' files, so a first refusal is always tried again.
 
 ## Options that we would not build
 

@@ -1,4 +1,4 @@
-"""Makes the tests' data sets ahead of time, which `scripts/test` does while the program is built.
+"""Makes the tests' data sets and installs their tools, while `scripts/test` builds the program.
 
 Otherwise the first test to need one makes it, and every other test that needs it waits.
 It also finds out early if the tests that cut the network cannot run.
@@ -8,6 +8,7 @@ from harness import datasets
 from tests.checker import network
 from tests.conftest import TABLES
 from tests.test_suites import SCALES
+from tests.tools import install
 
 
 def main() -> None:
@@ -17,6 +18,9 @@ def main() -> None:
             datasets.dataset(suite, scale)
     for script in sorted(TABLES.glob("*.sql")):
         datasets.from_script(script)
+    install.python_programs()
+    install.node_client()
+    install.go_client()
 
 
 if __name__ == "__main__":

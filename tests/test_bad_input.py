@@ -59,7 +59,7 @@ def error_of(connection: psycopg.Connection, sql: str) -> psycopg.errors.Diagnos
         ("DROP TABLE nowhere", "42P01", "nowhere"),
         ("ANALYZE nowhere", "42P01", "nowhere"),
         ("ALTER TABLE a SET (row_count = -1)", "22023", "row_count"),
-        ("DELETE FROM a", "0A000", "DELETE"),
+        ("DELETE FROM a", "42809", "not a stored table"),
         ("CREATE SEQUENCE s", "0A000", "CREATE SEQUENCE"),
         ("SELECT * INTO copy FROM a", "0A000", "table"),
     ],
@@ -144,10 +144,11 @@ def test_a_path_outside_the_allowed_ones(connection, tmp_path):
 def test_no_other_sql_reaches_a_file(connection, table, tmp_path):
     for sql in [
         f"EXPLAIN ANALYZE COPY a TO '{tmp_path}/out.parquet'",
-        f"WITH q AS (SELECT 1) INSERT INTO {table} SELECT * FROM q",
         f"SELECT * FROM '{tmp_path}/0.parquet'",
     ]:
         assert error_of(connection, sql).sqlstate in ("0A000", "42P01"), sql
+    insert = f"WITH q AS (SELECT 1) INSERT INTO {table} SELECT * FROM q"
+    assert error_of(connection, insert).sqlstate == "42809"
     assert len(list(tmp_path.iterdir())) == 3
 
 

@@ -41,7 +41,7 @@ def test_counts_are_shown_and_only_a_table_that_asks_is_analyzed(own_cluster, tm
         assert health(client, "healed")[:4] == ("healed", 100_000, 100_000, 1.0)
         assert health(client, "left_alone") == found
         history = "SELECT DISTINCT sql FROM system.queries WHERE application_name = 'auto_analyze'"
-        assert client.records(history) == [('ANALYZE "healed"',)]
+        assert client.records(history) == [('ANALYZE "public"."healed"',)]
 
 
 def test_a_cluster_may_heal_every_table_that_does_not_decline(tmp_path):

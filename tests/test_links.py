@@ -25,7 +25,8 @@ def whole(tmp_path_factory):
     """Six workers compute. Only the first two store, so that no copy moves during a test."""
     network.require()
     folder = tmp_path_factory.mktemp("cluster")
-    with namespaces.private(), Cluster(folder, workers=6, slots=1) as cluster:
+    flags = ["--reboot-wait-seconds", "45"]
+    with namespaces.private(), Cluster(folder, workers=6, slots=1, flags=flags) as cluster:
         # The network is its own, and a scratch PostgreSQL in it takes a lower port.
         for port, worker in enumerate(cluster.workers, 9600):
             worker.command = [*worker.command, "--http", f"127.0.0.1:{port}"]

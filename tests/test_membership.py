@@ -54,7 +54,7 @@ def held_join(database: Database):
 def revive(database: Database, worker: Node, *flags: str) -> subprocess.Popen:
     """Runs a worker as a child of the test, which can then see how it exits."""
     worker.kill()
-    wait_until(lambda: state_of(database, worker) is None, "the worker to be missed")
+    wait_until(lambda: state_of(database, worker) == "lost", "the worker to be missed")
     worker.command += flags
     process = database.cluster.restart(worker)
     wait_until(lambda: state_of(database, worker) == "active", "the worker to join")
@@ -77,14 +77,13 @@ def drain(database: Database, worker: Node) -> None:
     wait_until(lambda: state_of(database, worker) == "draining", "the worker to drain")
 
 
-def test_a_drained_worker_serves_the_query_to_its_end(tpch):
-    worker = tpch.cluster.workers[1]
-    process = revive(tpch, worker, "--drain-seconds", "600")
+def test_a_drained_worker_hands_its_outputs_over_and_leaves_in_mid_query(tpch):
+    processes = {it.name: revive(tpch, it, "--drain-seconds", "600") for it in tpch.cluster.workers}
     with held_join(tpch):
-        drain(tpch, worker)
+        worker = holder_of_most(tpch)
+        os.kill(worker.pid, signal.SIGTERM)
         tpch.check(datasets.queries("tpch")["05"])
-        assert state_of(tpch, worker) == "draining"
-    assert process.wait(timeout=60) == 0
+        assert processes[worker.name].wait(timeout=60) == 0
     assert record(tpch).attempts_retried == 0
     assert state_of(tpch, worker) is None
 
@@ -117,10 +116,16 @@ def test_a_drain_that_is_cut_short_costs_no_row(tpch, end):
     with held_join(tpch):
         worker = holder_of_most(tpch)
         process = processes[worker.name]
+        # They are paused, so that the worker cannot hand its outputs over in time.
+        others = [it for it in tpch.cluster.workers if it is not worker]
+        for other in others:
+            other.pause()
         drain(tpch, worker)
         if end != "deadline":
             process.send_signal(end)
         assert process.wait(timeout=60) == 0
+        for other in others:
+            other.resume()
     assert record(tpch).attempts_retried > 0, "the query did not need the worker"
 
 

@@ -34,7 +34,7 @@ class Deployment:
 
     def __init__(self, root: Path, stack: contextlib.ExitStack):
         self.root, self.stack = root, stack
-        self.ports = {str(port): self._reserve() for port in [*range(5433, 5437), 7001, 7002]}
+        self.ports = {str(port): self._reserve() for port in [*range(5432, 5437), 7001, 7002]}
         etc = root / "etc/pivotwell"
         for flags in [[etc / "nodes"], [etc / "clients", "--host", "pivotwell.example.com"]]:
             command = [paths.PROGRAM, "certificates", "--dir", *flags]
@@ -72,7 +72,8 @@ class Deployment:
 
     def _confinement(self, unit: str) -> list:
         """Runs the program with the user, the rights and the mounts that the unit asks for."""
-        asked = "User=pivotwell StateDirectory=pivotwell NoNewPrivileges=yes CapabilityBoundingSet="
+        asked = "User=pivotwell NoNewPrivileges=yes CapabilityBoundingSet="
+        asked += "" if "pivotwell gateway" in unit else " StateDirectory=pivotwell"
         assert {*asked.split(), "PrivateTmp=yes", "ProtectSystem=strict"} <= set(unit.splitlines())
         state, program = self.root / "var/lib/pivotwell", self.root / "pivotwell"
         state.mkdir(0o700, parents=True, exist_ok=True)
@@ -150,9 +151,9 @@ def test_the_nodes_work_within_what_their_units_allow():
         site = Deployment(root, stack)
         (root / "data/n.csv").write_text("n\n1\n2\n")
         (root / "data").chmod(0o777)
-        nodes = [site.start(role, confined=True) for role in ["coordinator", "worker"]]
-        wait_until(lambda: site.status(5435, "/ready") == 200, "the nodes")
-        url = f"postgresql://admin:secret@{site.address(5433)}/pivotwell?sslmode=require"
+        nodes = [site.start(role, confined=True) for role in ["coordinator", "gateway", "worker"]]
+        wait_until(lambda: site.status(5435, "/ready") == 200 and site.log("gateway"), "the nodes")
+        url = f"postgresql://admin:secret@{site.address(5432)}/pivotwell?sslmode=require"
         with psycopg.connect(url, autocommit=True) as connection:
             connection.execute(
                 f"CREATE EXTERNAL TABLE e (n INT) STORED AS CSV LOCATION '{root}/data/'"

@@ -54,7 +54,8 @@ def test_with_queries_and_views_do_not_capture_each_other(views):
         ("CREATE VIEW x AS SELECT $1", "42P02"),
         ("CREATE VIEW system.x AS SELECT 1", "42501"),
         ("CREATE OR REPLACE VIEW v AS SELECT * FROM w", "42P17"),
-        ("DROP VIEW v, a", "42P01"),
+        ("DROP VIEW v, a", "42809"),
+        ("DROP VIEW v, nowhere", "42P01"),
     ],
 )
 def test_a_bad_view_changes_nothing(views, sql, sqlstate):

@@ -26,7 +26,7 @@ def show(connection: psycopg.Connection, name: str) -> str:
         ("statement_timeout", "0", "'2 min'", "2min"),
         ("application_name", "", "'Peak Hour''s'", "Peak Hour's"),
         ("extra_float_digits", "1", "3", "3"),
-        ("search_path", "public", '"$user", public', "$user, public"),
+        ("search_path", '"$user", public', """Sales, "Q1", 'a, b'""", 'sales, "Q1", "a, b"'),
         ("TIME ZONE", "UTC", "'asia/tokyo'", "Asia/Tokyo"),
     ],
 )

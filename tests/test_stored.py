@@ -92,7 +92,7 @@ def test_values_are_converted_as_postgresql_assigns_them(db):
         ("INSERT INTO t (id, name) SELECT 1", "42601"),
         ("INSERT INTO t (id, nobody) VALUES (1, 2)", "42703"),
         ("INSERT INTO t (id, id) VALUES (1, 2)", "42701"),
-        ("INSERT INTO t VALUES (1, 'a') ON CONFLICT DO NOTHING", "0A000"),
+        ("INSERT INTO t VALUES (1, 'a') ON CONFLICT (id) DO NOTHING", "42P10"),
         ("INSERT INTO nothing VALUES (1)", "42P01"),
         ("INSERT INTO system.queries VALUES (1)", "42501"),
         ("CREATE TABLE t (id INT)", "42P07"),

@@ -25,6 +25,7 @@ EXPECTED = (ROWS, ROWS * (ROWS + 1) // 2, sum(n * 7919 % 1000003 for n in range(
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
     monkeypatch.setenv("PIVOTWELL_REPAIR_AFTER_SECONDS", "1")
+    monkeypatch.setenv("PIVOTWELL_REBOOT_WAIT_SECONDS", "45")
     with Cluster(tmp_path / "cluster", allow=[tmp_path], slots=1) as cluster:
         yield cluster
 

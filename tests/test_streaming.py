@@ -86,6 +86,17 @@ def test_a_stalled_reader_costs_the_coordinator_no_memory(tpch, connection, tag,
     assert tpch.cluster.coordinator.peak_memory_bytes - before < 256 << 20
 
 
+def test_slices_that_overfill_the_window_do_not_end_a_users_only_result(own_cluster):
+    """Its one slice has 400 MB, all of which arrives however little the client asks for."""
+    noise = ", ".join(f"md5((value + {number} * 200000)::text)" for number in range(64))
+    rows = f"SELECT concat({noise}) FROM generate_series(1, 200000)"
+    with own_cluster.connect() as connection:
+        connection.execute("ALTER USER ALL SET pivotwell.max_spool = '300MiB'")
+        connection.execute(f"DECLARE c CURSOR WITH HOLD FOR {rows}; FETCH 1 c")
+        time.sleep(3)
+        assert connection.execute("MOVE ALL c").statusmessage == "MOVE 199999"
+
+
 def test_a_reader_that_stalls_loses_no_row(tpch, connection):
     stream = connection.cursor().stream(LARGE)
     rows = [next(stream)]

@@ -54,6 +54,10 @@ class Traffic:
         for connection in itertools.chain(*self._idle.values()):
             connection.close()
 
+    def connect_all(self, users: Iterable[str]) -> None:
+        for user in users:
+            self._idle[user].append(self._take(user))
+
     def closed_loop(self, queries: list[Query], clients: int) -> list[Outcome]:
         """Each client sends its next query as soon as its last has ended."""
         self._began = time.perf_counter()

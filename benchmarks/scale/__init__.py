@@ -7,20 +7,30 @@
 The steps run in the order given, and each figure is appended to --out as soon as it is known.
 Each has a time limit, which STEP=SECONDS changes. One that fails does not stop the others.
 
-    machines       a fixed computation on every machine, and the raw network; waits for the workers
+    machines       a fixed computation, the raw network and the totals; waits for the workers
     network        a shuffle of generated numbers, which also makes the connections
     load           makes the tables from the seed, and analyzes them
     balance        waits for workers that came after the load to take their share
     joins          five freight joins, with true statistics
     misled_joins   the same with false statistics
-    wrong_way      a side that the catalog puts at 10 MB is tens of GB, on 240 workers
+    unordered_joins  two of them on keys that lie in no order, so that they must be shuffled
+    misled_unordered_joins  the same with false statistics
+    lookups        one parcel in three tables, alone and then from 128 clients for all its time
+    wrong_way      a side that the catalog puts at 10 MB is tens of GB; keys in order, and in none
     reverse        a billion rows are expected, and fifty found
     thrash         a side within a byte of the broadcast limit; slow some workers meanwhile
-    extract        finds the answer for version_split, so it goes before any lie or fault
+    extract        finds the answers for version_split, so it goes before any lie or fault
     version_split  streams and pivots for all its time; crash, pause and cut off workers meanwhile
-    small_tables   loads the tables again at the peak hour's size, and times its queries alone
-    peak_hour      the peak hour's mix from --clients at once, for all its time
+    lost_machine   repeats a shuffled join until one run has lost a worker; kill one meanwhile
+    small_tables   loads the tables again at the peak hour's size, times its queries alone, and
+                   finds how many the cluster can answer a second
+    peak_hour      the peak hour's mix at 60% of that capacity, for all its time
+    peak_hour_with_faults  the same; crash, pause and cut off workers meanwhile
 
-Every answer is checked, against --totals if they have it, and else against a non-adaptive run with
-true statistics. Those are kept beside --out.
+Every answer is checked, against the generator's totals if they have it, and else against a
+non-adaptive run with true statistics. Those are kept beside --out. The totals come from --totals,
+or the machines work them out, if TOTALS_PROGRAM names the example `totals` on each.
+
+A step that needs true statistics after a lie analyzes its tables again, so put `joins`,
+`unordered_joins` and `extract` first. `python -m benchmarks.scale.report` judges the results.
 """

@@ -1,6 +1,8 @@
 """The scale benchmark's command line. It exits with 1 if any query was wrong or failed."""
 
 import argparse
+import contextlib
+import itertools
 import math
 import signal
 import sys
@@ -9,7 +11,8 @@ from pathlib import Path
 
 from benchmarks import scale
 from benchmarks.scale import steps
-from benchmarks.scale.peak_hour import peak_hour, small_tables
+from benchmarks.scale.lookups import lookups
+from benchmarks.scale.peak_hour import peak_hour, peak_hour_with_faults, small_tables
 from benchmarks.scale.trial import Trial
 from harness.statistics import LIES
 
@@ -22,19 +25,31 @@ _STEPS = {
         (steps.load, 900),
         (steps.balance, 120),
         (steps.joins, 600),
+        (steps.unordered_joins, 300),
+        (lookups, 10),
         (steps.misled_joins, 600),
+        (steps.misled_unordered_joins, 300),
+        (steps.lost_machine, 120),
         (steps.wrong_way, 300),
         (steps.reverse, 60),
         (steps.thrash, 300),
         (steps.extract, 90),
         (steps.version_split, 90),
         (small_tables, 300),
-        (peak_hour, 300),
+        (peak_hour, 180),
+        (peak_hour_with_faults, 180),
     )
 }
 #: A step that fills all its time gets this much more, to end what it has begun.
-_GRACE_SECONDS = {"version_split": 90, "peak_hour": 150}
-_USUAL_END_SECONDS = 25
+_GRACE_SECONDS = {
+    "lookups": 60,
+    "lost_machine": 60,
+    "version_split": 90,
+    "peak_hour": 150,
+    "peak_hour_with_faults": 150,
+}
+_USUAL_END_SECONDS = 10
+_RECOVERY_SECONDS = 20
 
 
 class OutOfTime(KeyboardInterrupt):
@@ -65,11 +80,12 @@ def parse_options() -> argparse.Namespace:
     add("--scale-per-worker", type=float, default=36, help="36 is 180 million rows")
     add("--scale", type=float, help="of the tables, whatever the number of workers")
     add("--seed", type=int, default=1)
+    add("--disorder", type=float, default=0.01, help="the share of rows that are out of order")
     add("--totals", type=Path, help="what the example `totals` has printed")
     add("--lie", choices=LIES, default="inverted")
     add("--repeats", type=int, default=1)
     add("--limit", type=float, default=240, help="seconds that a query may take")
-    add("--clients", type=int, default=200)
+    add("--clients", type=int, default=200, help="with which the capacity is found")
     add("--ends-at", type=float, default=math.inf, help="the Unix time when the machines go")
     return parser.parse_args()
 
@@ -85,26 +101,39 @@ def take_step(trial: Trial, name: str, seconds: float) -> None:
         return
     trial.save(outcome="begun", may_take=round(trial.seconds))
     signal.signal(signal.SIGALRM, _interrupt)
-    signal.alarm(math.ceil(trial.seconds + _GRACE_SECONDS.get(name, 0)))
+    limit = trial.seconds + _GRACE_SECONDS.get(name, 0)
+    trial.deadline = time.monotonic() + limit
+    signal.alarm(math.ceil(limit))
     try:
         _STEPS[name][0](trial)
         trial.save_memory()
     except (Exception, OutOfTime) as error:
+        signal.alarm(_RECOVERY_SECONDS)
         trial.failures += 1
         trial.save(outcome="failed", error=repr(error))
-        trial.connect()
+        with contextlib.suppress(Exception, OutOfTime):
+            # Closing the connection cancels whatever the step left running.
+            trial.client.close()
+            trial.connect()
+            trial.save_memory()
     finally:
         signal.alarm(0)
+
+
+def seconds_for_the_first(remaining: list[tuple[str, float]], left: float) -> float:
+    """When time is short, consecutive steps that fill their time all shrink by the same factor."""
+    filling = [it for _, it in itertools.takewhile(lambda it: it[0] in _GRACE_SECONDS, remaining)]
+    if filling:
+        left = (left - _USUAL_END_SECONDS * len(filling)) * filling[0] / (sum(filling) or 1)
+    return min(remaining[0][1], left)
 
 
 def main() -> int:
     options = parse_options()
     trial = Trial(options)
-    for at, (name, seconds) in enumerate(options.steps):
+    for at, (name, _) in enumerate(options.steps):
         left = options.ends_at - time.time()
-        if name in _GRACE_SECONDS:
-            left = left / [it for it, _ in options.steps[at:]].count(name) - _USUAL_END_SECONDS
-        take_step(trial, name, min(seconds, left))
+        take_step(trial, name, seconds_for_the_first(options.steps[at:], left))
     trial.save(outcome="ended", failures=trial.failures)
     return int(trial.failures > 0)
 

@@ -6,32 +6,33 @@ python -m benchmarks.scale.report benchmarks/results/scale/{16,64,240}.jsonl --p
 import argparse
 import json
 import math
-import statistics
 from pathlib import Path
 
 from matplotlib.figure import Figure
 from tabulate import tabulate
 
+from benchmarks.scale import aims
+from benchmarks.scale.aims import MISJUDGED, UNORDERED, seconds
 from benchmarks.scale.steps import JOINS
 
 #: The least efficiency that each size of cluster should keep.
-_TARGETS = {240: 0.7, 1000: 0.5}
-
-
-def seconds(lines: list[dict], query: str, truthful: bool) -> float:
-    """The median of the adaptive runs. One that was not right counts as endless."""
-    runs = [it for it in lines if it.get("query") == query and it["variant"] != "reference"]
-    runs = [it for it in runs if (it["variant"] == "true") == truthful]
-    times = [it["seconds"] if it["outcome"] == "right" else float("inf") for it in runs]
-    return statistics.median(times) if times else float("nan")
+_TARGETS = {240: 0.7, 1000: 0.7}
 
 
 def table(sizes: dict[int, list[dict]]) -> str:
     rows = []
-    for query in (*JOINS, "wrong_way", "reverse"):
+    for query in (*JOINS, *UNORDERED, *MISJUDGED):
         times = [(seconds(it, query, True), seconds(it, query, False)) for it in sizes.values()]
         rows.append([query, *(cell(*each) for each in times)])
-    rows.append(["efficiency", *(f"{each:.0%}" for each in efficiency(sizes, JOINS))])
+    for title, queries in (("efficiency", JOINS), ("efficiency in no order", UNORDERED)):
+        rows.append([title, *(f"{each:.0%}" for each in efficiency(sizes, queries))])
+    return tabulate(rows, ["", *(f"{workers} workers" for workers in sizes)], tablefmt="github")
+
+
+def table_of_resources(sizes: dict[int, list[dict]]) -> str:
+    columns = [aims.resources(lines) for lines in sizes.values()]
+    names = dict.fromkeys(name for column in reversed(columns) for name in column)
+    rows = [[name, *(column.get(name, "not run") for column in columns)] for name in names]
     return tabulate(rows, ["", *(f"{workers} workers" for workers in sizes)], tablefmt="github")
 
 
@@ -43,7 +44,7 @@ def cell(true: float, false: float) -> str:
 
 def efficiency(sizes: dict[int, list[dict]], queries: tuple[str, ...]) -> list[float]:
     """The time on the smallest cluster over the time on each, with true statistics."""
-    totals = [sum(seconds(lines, query, True) for query in queries) for lines in sizes.values()]
+    totals = [aims.total(lines, queries, True) for lines in sizes.values()]
     return [totals[0] / total for total in totals]
 
 
@@ -73,7 +74,11 @@ def main() -> None:
     options = parser.parse_args()
     runs = [list(map(json.loads, file.read_text().splitlines())) for file in options.files]
     sizes = dict(sorted((lines[0]["workers"], lines) for lines in runs))
-    print(table(sizes))
+    small, large = sizes[min(sizes)], sizes[max(sizes)]
+    heads = ["", f"{max(sizes)} workers", "Aim", ""]
+    verdicts = tabulate(aims.verdicts(small, large), heads, "github", disable_numparse=True)
+    times = "\n".join(aims.where_the_time_went(large))
+    print(verdicts, table(sizes), table_of_resources(sizes), times, sep="\n\n")
     if options.plot:
         plot(sizes, options.plot)
 

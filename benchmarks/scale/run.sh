@@ -7,6 +7,7 @@
 # The options and steps are those of `python -m benchmarks.scale`, and its results go to
 # OUT/results.jsonl. A worker first takes part in the step `machines`, so that must come first. DIR
 # keeps the node's files, and its process id in DIR/pid. Called again, it brings a worker back.
+# Set TOTALS_PROGRAM to the absolute path of the example `totals`, on every machine or on none.
 set -eu
 program=$(realpath "$1") certificates=$(realpath "$2") dir=$(realpath -m "$3") out=$(realpath -m "$4")
 role=$5
@@ -32,6 +33,7 @@ worker)
 coordinator)
     start --listen 0.0.0.0:5436 --catalog "$dir/catalog.db"
     python3 -m benchmarks.scale --coordinator-pid $! --out "$out/results.jsonl" "$@" >"$out/steps.log" 2>&1 &
+    echo $! >"$dir/steps.pid"
     ;;
 *) echo "the role is coordinator or worker" >&2 && exit 2 ;;
 esac

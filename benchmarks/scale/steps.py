@@ -1,21 +1,21 @@
 """The steps of the scale benchmark, which the package's head describes."""
 
 import asyncio
-import csv
+import contextlib
 import itertools
 import time
-from collections import Counter, defaultdict
-from datetime import datetime, timedelta
-from decimal import Decimal
+from collections import Counter
 from pathlib import Path
 
 import psycopg
 
 from benchmarks.load.summary import percentile
-from benchmarks.scale import probe
-from benchmarks.scale.trial import Trial, in_any_order
+from benchmarks.scale import probe, totals
+from benchmarks.scale.trial import Trial, in_any_order, spread
 from harness import paths
 from harness.answers import Expected
+from harness.client import Result
+from harness.cluster import wait_until
 from harness.statistics import LIES, Size
 
 #: Named before any was run at scale.
@@ -26,6 +26,7 @@ JOINS = (
     "19_chain",
     "20_star",
 )
+UNORDERED_JOINS = ("03_correlation_across_a_join", "09_late_skew")
 TABLES = [
     "scans",
     "shipments",
@@ -49,18 +50,26 @@ _STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
 #: It takes under a second, and one run says little.
 _REPEATS_OF_REVERSE = 5
 _STREAMED_SHIPMENTS = 500_000
+_MAINTENANCE_SECONDS = 20
+#: Scatters a key as the files in `unordered` do, so that its join cannot run in place.
+_SCATTERED = " * 123456791 % 68719476731"
 
 
 def machines(trial: Trial) -> None:
-    found = asyncio.run(probe.gather(trial.options.workers, trial.options.may_lack))
+    options = trial.options
+    tables = (trial.scale, options.seed) if probe.TOTALS_PROGRAM and not options.totals else None
+    found = asyncio.run(probe.gather(options.workers, options.may_lack, tables))
     left_out = {each["host"] for each in found if "left_out" in each}
     sound = [each for each in found if each["host"] not in left_out]
     for each in sound:
         each["broken_links"] = len(set(each.get("unreached", ())) - left_out)
-    figures = {}
+    figures = {"peers": min(probe.MOST_PEERS, len(found) - 1)}
     for name in ("compute_seconds", "connect_seconds", "broken_links", "megabytes_a_second"):
-        if values := [each[name] for each in sound if name in each]:
-            figures[name] = {p: percentile(values, p) for p in (1, 10, 50, 90, 100)}
+        figures[name] = spread([each[name] for each in sound if name in each])
+    if tables:
+        parts = [each.get("totals") for each in sound]
+        figures["totals_missing"] = parts.count(None)
+        totals.complete(trial, parts)
     trial.save(machines=len(found), left_out=len(left_out), **figures)
     trial.wait_for_workers(len(sound))
 
@@ -75,7 +84,10 @@ def network(trial: Trial) -> None:
 
 
 def load(trial: Trial) -> None:
-    made = {name: f"freight('{name}', {trial.scale:g}, {trial.options.seed})" for name in TABLES}
+    arguments = f"{trial.scale:g}, {trial.options.seed}"
+    if trial.options.disorder:
+        arguments += f", {trial.options.disorder}"
+    made = {name: f"freight('{name}', {arguments})" for name in TABLES}
     every = trial.scale * 400
     made["watched"] = f"{made['claims']} WHERE claim_id % {every:.0f} = 0"
     for name, source in made.items():
@@ -94,6 +106,16 @@ def load(trial: Trial) -> None:
             analyze_seconds=round(time.perf_counter() - created, 1),
         )
     trial.true_sizes()
+    _wait_for_maintenance(trial)
+
+
+def _wait_for_maintenance(trial: Trial) -> None:
+    """Sorting or compaction that follows the load would slow the first timed queries."""
+    sql = "SELECT left(sql, 60) FROM system.queries WHERE finished_at IS NULL"
+    sql += " AND user_name = 'pivotwell'"
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not trial.client.records(sql), "maintenance", _MAINTENANCE_SECONDS)
+    trial.save(maintenance_running=trial.client.records(sql))
 
 
 def _try_twice(trial: Trial, sql: str) -> None:
@@ -111,7 +133,7 @@ def balance(trial: Trial) -> None:
     while True:
         workers = trial.client.records("SELECT * FROM system.workers WHERE state = 'active'")
         held = [worker.stored_bytes for worker in workers]
-        trial.save(stored_bytes={p: percentile(held, p) for p in (1, 10, 50, 90, 100)})
+        trial.save(stored_bytes=spread(held))
         if percentile(held, 10) > _BALANCED_SHARE * sum(held) / len(held):
             return
         time.sleep(3)
@@ -123,9 +145,29 @@ def joins(trial: Trial) -> None:
 
 
 def misled_joins(trial: Trial) -> None:
-    answers, lie = _answers(trial), trial.options.lie
-    trial.lie(LIES[lie]({name: trial.true_sizes()[name] for name in TABLES}))
-    _run_joins(trial, lie, answers)
+    answers = _answers(trial)
+    _run_joins(trial, _mislead(trial), answers)
+
+
+def unordered_joins(trial: Trial) -> None:
+    trial.tell_the_truth()
+    _run_unordered_joins(trial, "true", _answers(trial))
+
+
+def misled_unordered_joins(trial: Trial) -> None:
+    answers = _answers(trial)
+    _run_unordered_joins(trial, _mislead(trial), answers)
+
+
+def _mislead(trial: Trial) -> str:
+    """Falsifies the statistics of all freight tables, and returns the name of the lie."""
+    trial.lie(LIES[trial.options.lie]({name: trial.true_sizes()[name] for name in TABLES}))
+    return trial.options.lie
+
+
+def _run_unordered_joins(trial: Trial, variant: str, answers: dict[str, Expected]) -> None:
+    for _, name in itertools.product(range(trial.options.repeats), UNORDERED_JOINS):
+        trial.run(f"unordered {name}", variant, _unordered(name), answers[name], **_BLIND)
 
 
 def _run_joins(trial: Trial, variant: str, answers: dict[str, Expected]) -> None:
@@ -134,39 +176,42 @@ def _run_joins(trial: Trial, variant: str, answers: dict[str, Expected]) -> None
 
 
 def _answers(trial: Trial) -> dict[str, Expected]:
-    return {name: _totals(trial, name) or trial.expect(name, _reference(name)) for name in JOINS}
+    return {it: totals.answer(trial, it) or trial.expect(it, _reference(it)) for it in JOINS}
 
 
-def _totals(trial: Trial, query: str) -> Expected | None:
-    """The generator's answer, added up from its parts."""
-    options, groups = trial.options, defaultdict(list)
-    lines = options.totals.read_text().splitlines() if options.totals else []
-    for scale, seed, name, group, count, value in csv.reader(lines):
-        if (float(scale), int(seed), name) == (trial.scale, options.seed, query):
-            groups[group].append((int(count), int(value)))
+def lost_machine(trial: Trial) -> None:
+    """Repeats a shuffled join until one run has lost a worker and another has not."""
+    name, calm, struck = UNORDERED_JOINS[0], [], []
+    ends_at, expected = time.monotonic() + trial.seconds, _answers(trial)[name]
+    trial.tell_the_truth("customers", "shipments", "invoices")
+    while time.monotonic() < ends_at and not (calm and struck):
+        if result := trial.run("lost_machine", "true", _unordered(name), expected, **_BLIND):
+            lost = _lost_workers(trial, result)
+            trial.save(query_id=result.record.query_id, lost_workers=lost)
+            (struck if lost else calm).append(round(result.seconds, 3))
+    trial.save(calm_seconds=calm, seconds_with_a_loss=struck)
 
-    def row(group: str) -> tuple:
-        counts, values = zip(*groups[group], strict=True)
-        if query == "09_late_skew":
-            return group, sum(counts), datetime(1970, 1, 1) + timedelta(seconds=max(values))
-        return group, sum(counts), Decimal(sum(values)).scaleb(-2)
 
-    return in_any_order(list(map(row, groups))) if groups else None
+def _lost_workers(trial: Trial, result: Result) -> list[str]:
+    """The query's workers that have gone, restarted or been given up for silent."""
+    query, records = f"query_id = {result.record.query_id}", trial.client.records
+    reasons = {it.reason for it in records(f"SELECT * FROM system.query_discards WHERE {query}")}
+    # A worker that restarted during the query has two rows.
+    rows = Counter(it.worker for it in records(f"SELECT * FROM system.query_workers WHERE {query}"))
+    states = dict(records("SELECT name, state FROM system.workers"))
+    gone = {"lost", "silent"} if "worker_silent" in reasons else {"lost"}
+    return [name for name, count in rows.items() if count > 1 or states.get(name, "lost") in gone]
 
 
 def wrong_way(trial: Trial) -> None:
+    """On the plain keys the join turns to running in place. On scattered ones it must shuffle."""
     sql = """
         SELECT i.status, count(*), sum(p.amount), max(p.paid_on), sum(i.amount)
-        FROM invoices i JOIN payments p ON p.invoice_id = i.invoice_id GROUP BY i.status
+        FROM invoices i JOIN payments p ON p.invoice_id{0} = i.invoice_id{0} GROUP BY i.status
     """
+    queries = {"wrong_way": sql.format(""), "unordered wrong_way": sql.format(_SCATTERED)}
     payments = trial.true_sizes()["payments"]
-    _misled(
-        trial,
-        "wrong_way",
-        sql,
-        trial.options.repeats,
-        payments=payments.times(10e6 / payments.bytes),
-    )
+    _misled(trial, queries, trial.options.repeats, payments=payments.times(10e6 / payments.bytes))
 
 
 def reverse(trial: Trial) -> None:
@@ -175,17 +220,19 @@ def reverse(trial: Trial) -> None:
         FROM invoices i JOIN watched w ON w.shipment_id = i.shipment_id GROUP BY w.reason
     """
     watched = trial.true_sizes()["watched"]
-    _misled(trial, "reverse", sql, _REPEATS_OF_REVERSE, watched=watched.times(1e9 / watched.rows))
+    _misled(trial, {"reverse": sql}, _REPEATS_OF_REVERSE, watched=watched.times(1e9 / watched.rows))
 
 
-def _misled(trial: Trial, name: str, sql: str, repeats: int, **sizes: Size) -> None:
-    trial.tell_the_truth()
-    expected = trial.expect(name, sql)
+def _misled(trial: Trial, queries: dict[str, str], repeats: int, **sizes: Size) -> None:
+    """Runs joins with `invoices` that share one answer, with true sizes and then with these."""
     for _ in range(repeats):
-        trial.run(name, "true", sql, expected, **_BLIND)
+        trial.tell_the_truth("invoices", *sizes)
+        expected = trial.expect(*next(iter(queries.items())))
+        for name, sql in queries.items():
+            trial.run(name, "true", sql, expected, **_BLIND)
         trial.lie(sizes)
-        trial.run(name, "false", sql, expected, **_BLIND)
-        trial.tell_the_truth()
+        for name, sql in queries.items():
+            trial.run(name, "false", sql, expected, **_BLIND)
 
 
 def thrash(trial: Trial) -> None:
@@ -195,21 +242,26 @@ def thrash(trial: Trial) -> None:
         FROM shipments s JOIN invoices i ON i.invoice_id = s.shipment_id
         WHERE i.invoice_id % {trial.scale * 6:.0f} = 7 AND s.priority = 1 GROUP BY s.service
     """
-    trial.tell_the_truth()
+    trial.tell_the_truth("shipments", "invoices")
     expected, settings = trial.expect("thrash", sql), {"join_order": "written", **_BLIND}
     sealed = trial.run("thrash", "measure", sql, expected, join_strategy="shuffle", **settings)
-    size = sealed.pivots("shuffle_to_broadcast")[0].observed_bytes
+    # Among very many workers a broadcast may not pay. The filter is made from the same sealed side.
+    size = (sealed.pivots("shuffle_to_broadcast") or sealed.pivots("runtime_filter"))[
+        0
+    ].observed_bytes
     for excess, first in itertools.product((1, 0, -1), ("broadcast", "shuffle")):
         settings |= {"join_strategy": first, "broadcast_limit": size - excess}
         variant = f"{first} first, {excess:+} bytes"
         result = trial.run("thrash", variant, sql, expected, divergence_threshold=1.01, **settings)
         pivots = result.adaptations if result else []
         changes = Counter(row.join_id for row in pivots if row.kind in _STRATEGY_PIVOTS)
-        trial.failures += max(changes.values(), default=0) > 2
+        most = max(changes.values(), default=0)
+        trial.failures += most > 2
+        trial.save(changes_of_strategy=most)
 
 
-def extract(trial: Trial) -> tuple[str, Expected]:
-    """Its rows come from every worker, and from all stages of the query."""
+def extract(trial: Trial) -> dict[str, tuple[str, Expected]]:
+    """The streamed queries and their answers. Their rows come from every worker."""
     every = max(1, round(trial.true_sizes()["shipments"].rows / _STREAMED_SHIPMENTS))
     sql = f"""
         SELECT s.shipment_id, s.price, d.city, k.claim_id, k.amount
@@ -218,15 +270,36 @@ def extract(trial: Trial) -> tuple[str, Expected]:
         LEFT JOIN claims k ON k.shipment_id = s.shipment_id
         WHERE s.shipment_id % {every} = 0
     """
-    return sql, trial.expect("extract", sql)
+    # The depots stream at once, so the pivots that the counts of `shipments` cause are in
+    # mid-stream at any size. If the join starts in place, its own rows stream before it pivots too.
+    senders = f"""
+        SELECT -depot_id, kind FROM depots
+        UNION ALL
+        SELECT s.shipment_id, c.segment
+        FROM shipments s JOIN customers c ON c.customer_id = s.customer_id
+        WHERE s.shipment_id % {every} = 0
+    """
+    queries = {"extract": sql, "senders": senders}
+    return {name: (text, trial.expect(name, text)) for name, text in queries.items()}
 
 
 def version_split(trial: Trial) -> None:
-    sql, expected = extract(trial)
-    ends_at, seeds = time.monotonic() + trial.seconds, itertools.count(trial.options.seed)
-    while time.monotonic() < ends_at:
-        seed = next(seeds)
-        trial.run("extract", f"chaos {seed}", sql, expected, pivot_chaos=seed)
+    """Takes turns between pivots at random moments and pivots that real counts cause."""
+    queries, ends_at = extract(trial), time.monotonic() + trial.seconds
+    for seed in itertools.count(trial.options.seed):
+        first = ("in_place", "shuffle")[(seed - trial.options.seed) % 2]
+        forced = {"join_strategy": first, "join_order": "written", "sampling": "off", **_BLIND}
+        for name, variant, settings in (
+            ("senders", f"{first} first", forced),
+            ("extract", f"chaos {seed}", {"pivot_chaos": seed}),
+        ):
+            if time.monotonic() >= ends_at:
+                return
+            trial.run(name, variant, *queries[name], **settings)
+
+
+def _unordered(name: str) -> str:
+    return (Path(__file__).parent / "unordered" / f"{name}.sql").read_text()
 
 
 def _freight(name: str) -> str:

@@ -4,27 +4,57 @@ import argparse
 import contextlib
 import hashlib
 import json
+import math
 import os
 import pickle
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import Future
 from pathlib import Path
 
 import psycopg
 
+from benchmarks.load.summary import percentile
 from harness.answers import Expected, TieGroup, WrongAnswer, canonical_rows
 from harness.client import Client, Result
 from harness.cluster import RemoteCluster, wait_until
 from harness.statistics import Size, Sizes
 
-_TIME_TO_JOIN_SECONDS = 60
+_TIME_TO_JOIN_SECONDS = 30
 _TIME_FOR_THE_LAST_SECONDS = 10
-_TOTALS = ("bytes_shuffled", "bytes_broadcast", "bytes_spilled", "attempts_retried")
+#: The columns of `system.queries` that are saved, beside all that count bytes.
+_TOTALS = (
+    *("query_id", "plan_version", "rows_streamed", "attempts_retried", "outputs_discarded"),
+    *("cpu_seconds", "discarded_cpu_seconds", "idle_seconds", "detours"),
+)
+_FAULTS_SAVED = 12
+#: What is saved of each query's profile.
+_PROFILE = {
+    "steps": """SELECT stage, left(step, 50), round(seconds) AS s, round(cpu_seconds), output_rows
+        FROM system.query_steps WHERE query_id = {} ORDER BY seconds DESC LIMIT 8""",
+    "discards": """SELECT reason, attempts, outputs, round(cpu_seconds)
+        FROM system.query_discards WHERE query_id = {}""",
+    "sent_and_peers": """SELECT median(bytes_sent)::int8, max(bytes_sent), max(peers) AS peers
+        FROM system.query_workers WHERE query_id = {}""",
+}
+
+
+def spread(values: list[float]) -> dict[int, float]:
+    return {p: round(percentile(values, p), 3) for p in (1, 10, 50, 90, 100)} if values else {}
 
 
 def in_any_order(rows: list[tuple]) -> Expected:
     return Expected([TieGroup(canonical_rows(rows), len(rows))])
+
+
+def _judge_the_history(result: Result) -> str:
+    """Checks that no row was sent twice, and that every plan version has its pivot on record."""
+    if result.record.rows_streamed != len(result.rows):
+        return "rows miscounted"
+    logged = {row.plan_version for row in result.adaptations}
+    return "right" if logged >= set(range(2, result.record.plan_version + 1)) else "pivot unlogged"
 
 
 class Trial:
@@ -35,6 +65,10 @@ class Trial:
         self.step, self.seconds, self.failures = "", 0.0, 0
         self._kept = options.out.with_suffix(".kept")
         self._kept.mkdir(parents=True, exist_ok=True)
+        #: The `time.monotonic()` at which the running step is interrupted.
+        self.deadline = math.inf
+        self.totals_file: Path = options.totals or self._kept / "totals.csv"
+        self.totals_written: Future[None] | None = None
         self.connect()
 
     def connect(self) -> None:
@@ -74,40 +108,75 @@ class Trial:
         """The answer of the reference run. The statistics must be true."""
 
         def find() -> Expected:
-            result = self.client.run(sql, self.options.limit, adaptive="off", **settings)
+            result = self.client.run(sql, self._limit(), adaptive="off", **settings)
             self.save(query=name, variant="reference", **self._figures(result))
             return in_any_order(result.rows)
 
         return self.kept(sql, find)
 
+    def _limit(self) -> float:
+        """A query times out a little before its step does, so that its profile is still saved."""
+        return max(1, min(self.options.limit, self.deadline - time.monotonic() - 3))
+
     def run(self, name: str, variant: str, sql: str, expected: Expected, **settings):
-        """Saves what became of one query, and returns its result if that was right."""
-        spent, began, result = self.coordinator_seconds(), time.time(), None
+        """Saves what became of one query, and returns its result if that kept the promises."""
+        spent, began, result, figures = self.coordinator_seconds(), time.time(), None, {}
         try:
-            result = self.client.run(sql, self.options.limit, **settings)
-            figures = self._figures(result)
+            try:
+                result = self.client.run(sql, self._limit(), **settings)
+            finally:
+                figures["coordinator_seconds"] = round(self.coordinator_seconds() - spent, 2)
+            figures |= self._figures(result)
             expected.check(result.rows)
-            figures["outcome"] = "right"
+            figures["outcome"] = _judge_the_history(result)
         except WrongAnswer as wrong:
-            figures, result = figures | {"outcome": "wrong", "error": str(wrong)}, None
+            figures |= {"outcome": "wrong", "error": str(wrong)}
         except psycopg.Error as error:
-            figures = {"outcome": "failed", "error": f"{error.sqlstate} {error}"}
-        self.failures += result is None
-        figures["coordinator_seconds"] = round(self.coordinator_seconds() - spent, 2)
+            figures |= self._figures_of_the_failed(sql, began)
+            figures |= {"outcome": "failed", "error": f"{error.sqlstate} {error}"}
         self.save(query=name, variant=variant, began=round(began, 1), **figures)
-        return result
+        self.failures += figures["outcome"] != "right"
+        return result if figures["outcome"] == "right" else None
+
+    def _figures_of_the_failed(self, sql: str, began: float) -> dict:
+        seconds = time.time() - began
+        with contextlib.suppress(psycopg.Error, ValueError):
+            ((tag,),) = self.client.records(
+                f"""SELECT application_name FROM system.queries
+                WHERE error IS NOT NULL AND user_name = current_user
+                AND extract(epoch FROM submitted_at) >= {began} LIMIT 1"""
+            )
+            return self._figures(Result(self.client, sql, tag, [], seconds))
+        return {}
 
     def _figures(self, result: Result) -> dict:
-        pivots = [
+        record, query = result.record._asdict(), result.record.query_id
+        figures = {"seconds": round(result.seconds, 3), "rows": len(result.rows)}
+        figures |= {name: it for name, it in record.items() if name in _TOTALS or "bytes" in name}
+        figures["pivots"] = [
             (row.join_id, row.kind, row.observed_bytes, row.rows_streamed)
             for row in result.adaptations
         ]
-        totals = {name: getattr(result.record, name) for name in _TOTALS}
-        seconds = round(result.seconds, 3)
-        figures = {"seconds": seconds, "rows": len(result.rows), **totals, "pivots": pivots}
+        figures["mid_stream_from_counts"] = [
+            (row.kind, row.slices_kept)
+            for row in result.adaptations
+            if 0 < row.rows_streamed < len(result.rows) and "pivot_chaos" not in row.reason
+        ]
+        for name, sql in _PROFILE.items():
+            figures[name] = self.client.records(sql.format(query))
+        figures["by_worker"] = self._by_worker(query)
         with contextlib.suppress(OSError, KeyError, TypeError):
-            figures |= self._timeline(result.record.query_id)
+            figures |= self._timeline(query)
         return figures
+
+    def _by_worker(self, query: int) -> dict:
+        """The percentiles of each number in `system.query_workers`."""
+        rows = self.client.records(f"SELECT * FROM system.query_workers WHERE query_id = {query}")
+        return {
+            name: spread([getattr(row, name) or 0 for row in rows])
+            for name, value in (rows[0]._asdict().items() if rows else ())
+            if isinstance(value, int | float) and name != "query_id"
+        }
 
     def _timeline(self, query: int) -> dict:
         """Its faults, and each stage's title, when it began and ended, and its attempts."""
@@ -118,7 +187,11 @@ class Trial:
             (it["title"], round(it["launched"], 2), round(it["ended"] or 0, 2), it["attempts"])
             for it in timeline["stages"]
         ]
-        return {"faults": timeline["faults_in_all"], "stages": stages}
+        first = [
+            (round(it["at"], 2), it["worker"], it["what"][:100])
+            for it in timeline["faults"][:_FAULTS_SAVED]
+        ]
+        return {"faults": timeline["faults_in_all"], "first_faults": first, "stages": stages}
 
     def true_sizes(self) -> Sizes:
         return self.kept("sizes", self._sizes)
@@ -133,18 +206,25 @@ class Trial:
                 f"ALTER TABLE {name} SET (row_count = {size.rows}, size_bytes = {size.bytes})"
             )
 
-    def tell_the_truth(self) -> None:
-        """A lie may wipe out detail, which only a new look at the table brings back."""
-        for name, size in self._sizes().items():
-            if size.rows != self.true_sizes()[name].rows:
+    def tell_the_truth(self, *tables: str) -> None:
+        """About these tables, or all. A lie wipes out detail, which only ANALYZE brings back."""
+        true, listed = self.true_sizes(), self._sizes()
+        for name in tables or listed:
+            if listed[name].rows != true[name].rows:
                 self.client.execute(f"ANALYZE {name}")
 
     def save_memory(self) -> None:
         workers = self.client.records("SELECT * FROM system.workers")
+        measured = [it for it in workers if it.memory_peak_bytes and it.memory_budget_bytes]
+        over = sum(it.memory_peak_bytes > it.memory_budget_bytes for it in measured)
+        self.failures += over
         self.save(
             active=sum(worker.state == "active" for worker in workers),
-            memory_peak=max(worker.memory_peak_bytes for worker in workers),
-            memory_budget=min(worker.memory_budget_bytes for worker in workers),
+            others=Counter(worker.state for worker in workers if worker.state != "active"),
+            links_broken=sum(worker.broken_links or 0 for worker in workers),
+            over_budget=over,
+            memory_peak=max(worker.memory_peak_bytes for worker in measured),
+            memory_budget=min(worker.memory_budget_bytes for worker in measured),
             coordinator_memory_peak=int(self._process("status").split("VmHWM:")[1].split()[0])
             << 10,
         )

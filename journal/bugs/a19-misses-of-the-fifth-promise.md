@@ -14,7 +14,7 @@ The promise compares a query under false statistics with the same query under tr
   was sometimes saved by a pivot in mid-run.
 - **Cost.** One more look at the joins after the samples. Only a cycle of many-to-many joins can get another plan.
 
-**TPC-DS 67 is no miss.** In `benchmarks/results/tpcds-3-regret.csv` it takes 972 ms with true statistics, and 980 to 1,122 under ten lies:
+**TPC-DS 67 is no miss.** In `journal/results/tpcds-3-regret.csv` it takes 972 ms with true statistics, and 980 to 1,122 under ten lies:
 1.15 at worst. The 2.13 is against the plan that does not adapt, which [has its rows in a lucky order](../regret.md). `test_a19_…` in
 `tests/bugs/test_admitted.py` made that comparison. It now holds every lie against the truth, and runs with `-m long`.
 
@@ -25,3 +25,7 @@ both sides, at scale 10, tables that were said to be 1,000 times too small or to
 compared with `adaptive = off`, which is the part that failed. That comparison is back, unchanged, as the test of [a31](a31-a-rollup-in-a-lucky-order.md).
 
 The long test of 67 has since passed once, on a busy machine. Earlier tries were stopped before their end.
+
+**The triangle came back with joins in place.** They made the first plan of seed 2014 a chain, which is the shape of an intersection.
+The search priced every such chain as an intersection, the running plan too, so a real one seemed to save nothing, and 131 million paths were made.
+The running plan is now priced as an intersection only if it is one, and becoming one counts as a change even in the same order.

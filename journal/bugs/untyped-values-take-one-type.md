@@ -16,8 +16,11 @@ The pattern form was not built: it needs PostgreSQL's rule for how much each of 
 **Found on the way.** Both were wrong before, and are mended. A parameter that is first looked up in a subquery did not take the type of its column.
 The items of a cast to `bpchar[]` were texts, so `code = ANY (ARRAY['a ']::bpchar[])` found nothing.
 
-**Left.** A cast to `char(3)[]` is refused. A first use beside a `name`, alone in a subquery's select list, in a `UNION` or in `array_position` does not
-decide the type of text. Each has an expected failure.
+**Other first uses.** Four were known not to decide the type: beside a `name`, alone in a select list, in a `UNION` and in `array_position`. After their fix, a
+comparison of over 100 first uses with PostgreSQL showed more: `array_append`, `array_prepend`, a window's arguments and keys, and sort and group keys. All are noted now.
+Only statements with untyped parameters do the added work, and it was not timed.
+
+**Left.** A cast to `char(3)[]` is refused.
 
 **A wrong guess.** At first a later use could make a parameter `text` if typing had learned nothing from the earlier ones. A comparison of 464 bindings of two uses
 with PostgreSQL and the earlier program showed one newly wrong: `$1 = ANY (SELECT code …)` before `v = $1`. Now only the very first use makes it `text`.

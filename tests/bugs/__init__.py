@@ -1,7 +1,7 @@
 """A reproduction of every bug that has been found, named `test_<id>_…`, one file a subject.
 
 `journal/bugs/` tells the story of each. One that is still open is marked with `known_issue`, and
-has a line among the README's known issues.
+has a line in docs/known-issues.md.
 """
 
 import os

@@ -20,7 +20,7 @@ from benchmarks import misestimates
 from benchmarks.scale import report
 from benchmarks.scale.steps import JOINS
 from harness import datasets, flight, paths
-from harness.cluster import Cluster, wait_until
+from harness.cluster import Cluster, RemoteCluster, wait_until
 from harness.database import Database
 from harness.preload import preloading
 from harness.scenes import after
@@ -31,7 +31,12 @@ from tests.bugs import known_issue, test_security, test_stability
 from tests.bugs.test_files import attach, may_refuse, write
 from tests.bugs.test_promises import HOLD_SYNCS
 from tests.bugs.test_storage import run, small_cluster
+<<<<<<< main
 from tests.bugs.test_upgrade import in_catalog
+||||||| base
+=======
+from tests.gateway.conftest import host_of
+>>>>>>> growth
 
 ROWS = 300_000
 WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
@@ -39,6 +44,7 @@ WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
 
 def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
     failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
+<<<<<<< main
     with small_cluster(tmp_path, coordinators=2) as cluster:
         sleeper, cluster.addresses = cluster.coordinator, cluster.coordinators[1].doors
         with contextlib.closing(cluster.connect(sleeper)) as connection:
@@ -65,6 +71,30 @@ def test_p27_so_does_a_write(tmp_path):
             sleeper.resume()
             connection.execute("COMMIT")
         assert run(cluster, "SELECT n FROM t") == [(1,)]
+||||||| base
+    with small_cluster(tmp_path, coordinators=2) as cluster:
+        sleeper, cluster.addresses = cluster.coordinator, cluster.coordinators[1].doors
+        with contextlib.closing(cluster.connect(sleeper)) as connection:
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {WIDE}; FETCH 1 FROM c")
+            sleeper.pause()
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: run(cluster, failed), "it to be given up", 30)
+            sleeper.resume()
+            assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
+=======
+    with (
+        small_cluster(tmp_path, coordinators=2, gateways=1) as cluster,
+        contextlib.closing(RemoteCluster(cluster.addresses["gateway"]).connect()) as connection,
+    ):
+        sleeper = host_of(cluster, connection)
+        (cluster.addresses,) = (it.doors for it in cluster.coordinators if it is not sleeper)
+        connection.execute(f"BEGIN; DECLARE c CURSOR FOR {WIDE}; FETCH 1 FROM c")
+        sleeper.pause()
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: run(cluster, failed), "it to be given up", 30)
+        sleeper.resume()
+        assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
+>>>>>>> growth
 
 
 def test_c27_the_median_of_one_large_group_spills(tmp_path):
@@ -140,11 +170,16 @@ def test_c41_any_number_of_users_leave_room_for_a_lookup(tmp_path):
         test_stability.assert_serves_others(cluster, lookups=100)
 
 
-@known_issue(
-    "on separate machines, 240 and 1,000 workers missed their targets for efficiency",
+MISSED = known_issue(
+    "on separate machines, 500 and 1,000 missed their targets for efficiency",
     fails_with=r"assert (0\.\d+|nan) >= 0\.",
 )
-@pytest.mark.parametrize(("workers", "target"), [(240, 0.7), (1000, 0.5)])
+
+
+@pytest.mark.parametrize(
+    ("workers", "target"),
+    [(240, 0.7), pytest.param(500, 0.7, marks=MISSED), pytest.param(1000, 0.5, marks=MISSED)],
+)
 def test_m9_the_recorded_runs_on_separate_machines_keep_their_efficiency(workers, target):
     """One machine cannot make such a run, so this judges those of `benchmarks.scale`."""
     files = {it: paths.ROOT / f"benchmarks/results/scale/{it}.jsonl" for it in (16, workers)}
@@ -238,11 +273,6 @@ def test_a19_tpcds_67_keeps_the_fifth_promise(tmp_path):
         assert max(false) <= 1.5 * true
 
 
-@known_issue(
-    "TPC-DS 67 takes twice as long as with a plan that does not adapt",
-    fails_with=r"assert \S+ <= \(1\.5 \*",
-    strict=False,
-)
 @pytest.mark.long
 def test_a31_tpcds_67_loses_little_by_adapting(tmp_path):
     """It counts time, so it needs an idle machine."""

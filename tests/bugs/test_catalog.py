@@ -279,7 +279,7 @@ def test_p8_a_database_that_goes_back_under_a_running_coordinator_is_not_believe
     with Cluster(tmp_path, workers=2, slots=1, memory="512MiB", catalog="postgres") as cluster:
         run(cluster, "CREATE VIEW v AS SELECT 1")
         with psycopg.connect(cluster.postgres.url, autocommit=True) as database:
-            names = ["views", "counters", "epochs"]
+            names = ["views", "directory", "counters", "epochs"]
             for name in names:
                 database.execute(f"CREATE TEMP TABLE old_{name} AS TABLE {name}")
             run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")

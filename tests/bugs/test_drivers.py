@@ -431,7 +431,7 @@ def test_k68_an_option_of_a_connection_outlasts_a_rollback(cluster, option):
 
 INSERT = "INSERT INTO t VALUES (?)"
 REFUSALS = {
-    "ingestion": lambda it: it.adbc_ingest("t", pa.table({"a": [2]}), mode="append"),
+    "ingestion": lambda it: it.adbc_ingest("t", pa.table({"absent": [2]}), mode="append"),
     "two rows": lambda it: it.execute(INSERT, pa.record_batch({"a": [2, 3]})),
     "a struct": lambda it: it.execute(INSERT, [{"x": 1}]),
     "a long numeric": lambda it: [it.execute("SELECT avg(1e30 * n) FROM wide"), it.fetchall()],

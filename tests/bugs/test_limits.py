@@ -1,6 +1,7 @@
 """Promises that the documents admit are broken. `journal/bugs/` has the reason for each."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -14,31 +15,29 @@ from pyiceberg.catalog.sql import SqlCatalog
 
 from harness import parquet, paths
 from harness.client import Client
-from harness.cluster import Cluster, wait_until
+from harness.cluster import Cluster, RemoteCluster, wait_until
 from harness.web import ask, log_in
 from tests.bugs import known_issue, test_security
 from tests.bugs.test_catalog import kill_all, snapshot
 from tests.bugs.test_files import attach, may_refuse, write
 from tests.bugs.test_storage import remove_catalog, run, small_cluster
+from tests.gateway.conftest import host_of
 
 ROWS = 300_000
 
 
-def read_across_the_death_of_a_coordinator(cluster: Cluster) -> int:
-    with contextlib.closing(cluster.connect(cluster.coordinators[0])) as connection:
+def read_across_the_death_of_a_coordinator(cluster: Cluster, door: str = "sql") -> int:
+    with contextlib.closing(RemoteCluster(cluster.addresses[door]).connect()) as connection:
+        owner = host_of(cluster, connection)
         connection.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, {ROWS})")
         first = connection.execute("FETCH 1 FROM c").rowcount
-        cluster.coordinators[0].kill()
+        owner.kill()
         return first + connection.execute("FETCH ALL FROM c").rowcount
 
 
-@known_issue(
-    "a PostgreSQL connection ends in an error when its coordinator dies",
-    fails_with="OperationalError: .*(closed the connection|reset by peer)",
-)
 def test_p17_a_connection_outlives_its_coordinator(tmp_path):
-    with small_cluster(tmp_path, coordinators=2) as cluster:
-        assert read_across_the_death_of_a_coordinator(cluster) == ROWS
+    with small_cluster(tmp_path, coordinators=2, gateways=1) as cluster:
+        assert read_across_the_death_of_a_coordinator(cluster, "gateway") == ROWS
 
 
 def test_p17_a_connection_whose_coordinator_dies_is_told_so(tmp_path):
@@ -464,15 +463,36 @@ def test_x24_no_expression_of_a_view_fails_on_a_hidden_row(tmp_path, view):
     test_x21_nor_does_it_if_something_else_hides_the_row(tmp_path, view)
 
 
+def test_a20_a_selective_join_that_can_fail_goes_first_beside_an_aggregate(cluster):
+    check_that_one_row_is_joined_first(cluster, "SELECT max(n) AS most FROM a20_a")
+
+
+@pytest.mark.parametrize(
+    "few", ["SELECT max(n) AS n FROM a20_c GROUP BY k", "SELECT n FROM a20_c WHERE n > 9990"]
+)
+def test_a20_neither_copy_of_the_joins_explodes(cluster, few):
+    """In their written order the joins make ten million pairs, also in the copy for failed keys."""
+    numbers = "SELECT n, n % 10 + 1 AS k FROM generate_series(1, 10000) g(n)"
+    run(cluster, f"CREATE TABLE IF NOT EXISTS a20_c AS {numbers}")
+    sql = f"""EXPLAIN ANALYZE SELECT sum(b.n) FROM a20_c a, a20_c b, ({few}) c
+        WHERE a.k = b.k AND a.n / a.k = c.n"""
+    plan = "\n".join(line for (line,) in run(cluster, sql))
+    assert max(map(int, re.findall(r"Join .*, rows=(\d+)\)", plan))) <= 10_000, plan
+
+
 @known_issue(
-    "beside an aggregate, a join whose key can raise an error keeps its written place",
+    "beside a limit, a join whose key can raise an error keeps its written place",
     fails_with="assert 'b.k' in ' *Join",
 )
-def test_a20_a_selective_join_that_can_fail_goes_first_beside_an_aggregate(cluster):
+def test_a20_a_selective_join_that_can_fail_goes_first_beside_a_limit(cluster):
+    check_that_one_row_is_joined_first(cluster, "SELECT n AS most FROM a20_a LIMIT 1")
+
+
+def check_that_one_row_is_joined_first(cluster, one_row: str) -> None:
     for name in ["a20_a", "a20_b"]:
         numbers = "SELECT n, n % 10 + 1 AS k FROM generate_series(1, 10000) g(n)"
-        run(cluster, f"CREATE TABLE {name} AS {numbers}")
-    sql = """EXPLAIN SELECT sum(b.n) FROM a20_a a, a20_b b, (SELECT max(n) AS most FROM a20_a) c
+        run(cluster, f"CREATE TABLE IF NOT EXISTS {name} AS {numbers}")
+    sql = f"""EXPLAIN SELECT sum(b.n) FROM a20_a a, a20_b b, ({one_row}) c
         WHERE a.k = b.k AND a.n / a.k = c.most"""
     joins = [line for (line,) in run(cluster, sql) if "Join" in line]
     assert "b.k" in joins[0]

@@ -154,7 +154,7 @@ def check_all_is_there(cluster: Cluster) -> None:
 def test_an_upgrade_of_sqlite_that_is_killed_at_any_write_is_whole_or_not_there(tmp_path):
     source = tmp_path / "kill.c"
     source.write_text(KILL_AT_WRITE)
-    environment, all_of_them = preloading(source, tmp_path), len(list(SCRIPTS.iterdir()))
+    environment, all_of_them = preloading(source, tmp_path), len(list(SCRIPTS.glob("*.sql")))
     with earlier(tmp_path, "sqlite") as cluster:
         before = migrations_of(cluster)
         for write in itertools.count(1):

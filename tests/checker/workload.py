@@ -110,8 +110,9 @@ class Workload:
         settings = {
             "adaptive": rng.choice(["on"] * 9 + ["off"]),
             "file_statistics": rng.choice(["on", "off", "off"]),
-            "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle"]),
+            "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle", "in_place"]),
             "pivot_chaos": rng.choice([0, rng.randrange(1, 10**6), rng.randrange(1, 10**6)]),
+            "single_task": rng.choice(["auto"] * 7 + ["on"]),
         }
         sql = case.sql.format(**self.spell(tables), limit=f"LIMIT {case.limit}")
         return Query(f"query-{number}", name, sql, settings, case.unrepeatable)

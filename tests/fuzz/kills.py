@@ -82,7 +82,9 @@ def _settings(rng: Random) -> dict:
     settings = {"pivot_chaos": rng.choice([0, rng.randrange(1, 10**6)])}
     if rng.random() < 0.5:
         settings |= {"sampling": "off", "file_statistics": "off"}
-    return settings | {"join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle"])}
+    return settings | {
+        "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle", "in_place"])
+    }
 
 
 def _fault_of(result: Result, expected: list[tuple]) -> str | None:

@@ -85,10 +85,15 @@ def _play_round(
             settings = _random_settings(rng)
             if volatile and rng.random() < 0.5:
                 settings["sampling"] = "off"
+            plans = [settings]
+            if "pivot_chaos" not in settings and rng.random() < 0.5:
+                plans.append(settings | {"single_task": "on"})
             tally.queries += 1
             try:
-                result = database.client.run(sql, timeout_seconds=60, **settings)
-                if _disputed(database, sql, result.rows):
+                for settings in plans:
+                    result = database.client.run(sql, timeout_seconds=60, **settings)
+                    is_disputed = _disputed(database, sql, result.rows)
+                if is_disputed:
                     tally.disputed.append(f"{seed}.{number}")
                 tally.with_rows += bool(result.rows)
             except (WrongAnswer, psycopg.Error) as error:
@@ -123,7 +128,7 @@ def _random_settings(rng: Random) -> dict:
         "adaptive": (0.1, ["off"]),
         "file_statistics": (0.5, ["off"]),
         "pivot_chaos": (0.7, range(1, 1_000_000)),
-        "join_strategy": (0.4, ["broadcast", "shuffle"]),
+        "join_strategy": (0.6, ["broadcast", "shuffle", "in_place"]),
         "join_order": (0.2, ["written"]),
         "broadcast_limit": (0.3, [1, 300, 3000, 30_000]),
         "divergence_threshold": (0.2, [1.1, 2, 100]),

@@ -108,4 +108,26 @@ def _write_files(rng: Random, table: pa.Table, folder: Path) -> None:
     cuts = sorted(rng.randint(0, len(table)) for _ in range(rng.choice([0, 1, 2, 5])))
     group_rows = max(2, len(table) // rng.choice([1, 3, 12]))
     for number, (start, end) in enumerate(zip([0, *cuts], [*cuts, len(table)], strict=True)):
-        pq.write_table(table[start:end], folder / f"{number}.parquet", row_group_size=group_rows)
+        # Encodings have a generator of their own, so that a seed keeps its tables and its queries.
+        options = _encodings(
+            Random(f"{cuts} {number} {table[start:end][:3].to_pylist()}"), table.schema
+        )
+        path = folder / f"{number}.parquet"
+        pq.write_table(table[start:end], path, row_group_size=group_rows, **options)
+
+
+def _encodings(rng: Random, schema: pa.Schema) -> dict:
+    """Options of PyArrow's writer, so that the files of one table reach different decoders."""
+    integers = [field.name for field in schema if pa.types.is_integer(field.type)]
+    differences = [name for name in integers if rng.random() < 0.3]
+    others = [name for name in schema.names if name not in differences]
+    return {
+        "column_encoding": dict.fromkeys(differences, "DELTA_BINARY_PACKED"),
+        "use_dictionary": [name for name in others if rng.random() < 0.7],
+        "data_page_version": rng.choice(["1.0", "2.0"]),
+        "data_page_size": rng.choice([1, 1 << 20]),
+        "dictionary_pagesize_limit": rng.choice([64, 1 << 20]),
+        "write_batch_size": rng.choice([3, 17, 1024]),
+        "write_page_index": rng.random() < 0.5,
+        "store_decimal_as_integer": rng.random() < 0.5,
+    }

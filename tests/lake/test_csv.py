@@ -24,7 +24,9 @@ def test_files_are_matched_by_header(client, name, write, tmp_path):
         assert client.run(f"SELECT sum(a), sum(b) FROM {table}").rows == [(111, 222)]
     write(later="b\n2000\n")
     assert client.run(f"SELECT sum(a), sum(b), max(c) FROM {name}").rows == [(111, 2222, "x")]
-    for text in ["A,b,c\n1,2,3\n", "1,2,3\n", "a,a,b,c\n1,2,3,4\n", "a,b,c\r1,2,3\r"]:
+    write(later="a,b,c\r1,2,3\r")
+    assert client.run(f"SELECT sum(a), sum(b), min(c) FROM {name}").rows == [(112, 224, "3")]
+    for text in ["A,b,c\n1,2,3\n", "1,2,3\n", "a,a,b,c\n1,2,3,4\n", "a,b,c\n1,2,3\r4,5,6\n"]:
         write(later=text)
         assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", "later.csv")
 

@@ -23,7 +23,8 @@ from harness import disks, namespaces, paths
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from tests.checker import network
-from tests.promises import clients, faults, judge, power, tamper, workload
+from tests.checker.writes import row_model
+from tests.promises import clients, faults, gateway, judge, power, tamper, workload
 from tests.promises.faults import CATALOG, COORDINATOR, DAMAGE, DISK, EVERYTHING, GROUP, WORKER
 from tests.promises.relay import Relay
 
@@ -58,8 +59,10 @@ SCENARIOS = {
     "spills": (1, "sqlite", [2, 3], [(DAMAGE, SHORT)] * 2),
     "power": (1, "sqlite", [1, 2, 3], [(KILLS, BRIEF), (["kill"], BRIEF)]),
     "power_shared": (2, "sqlite", [1, 2, 3], [(KILLS, BRIEF), (["kill", *COORDINATOR], BRIEF)]),
+    "changes": (3, "postgres", [2, 3], [(GRAVE, SHORT), (WORKER + DISK, SHORT)]),
+    "power_changes": (2, "sqlite", [2, 3], [(KILLS, BRIEF), (["kill", *COORDINATOR], BRIEF)]),
     "crowd": (2, "sqlite", [2, 3], [(STALLS, [30]), (BLOWS, SHORT), (BLOWS + RESTART, BRIEF)]),
-}
+} | gateway.SCENARIOS
 #: Where the default of four is too few. Beyond 16 workers, wide exchanges go through relays.
 WORKERS = {"retirements": 5, "recoveries": 8, "relays": 20, "crowd": 64}
 #: How many times larger the tables are, so that a query is worth many workers.
@@ -67,6 +70,8 @@ SCALES = {"crowd": 11}
 #: The scenarios whose readers ask only for some shapes of query.
 SHAPES = {"relays": workload.AGGREGATES, "spills": workload.SPILLING, "crowd": workload.SPREAD}
 ROLES = ["reader"] * 4 + ["writer"] * 3 + ["auditor"] * 2 + ["clerk"] * 2
+#: The scenarios that are named for changes have these clients too.
+CORRECTORS = {number: "corrector" for number in range(20, 24)}
 #: For what is under way when the last fault has healed.
 HANG_SECONDS = 150
 
@@ -91,6 +96,8 @@ def set_up(cluster: Cluster, plan: dict, rng: random.Random) -> None:
         run("CREATE TABLE keyed (w BIGINT, id BIGINT PRIMARY KEY, v BIGINT)")
         for name in [*clients.BOOKS, clients.REVISED]:
             run(f"CREATE TABLE {name} (w BIGINT, id BIGINT, v BIGINT)")
+        if "changes" in plan["scenario"]:
+            run("; ".join(row_model.SET_UP))
         users = [f"{name} SUPERUSER" for name in clients.ADMINISTRATORS] + [clients.VIEWER]
         users += [f"guest{n}" for n, role in enumerate(ROLES) if role == "auditor"]
         run("; ".join(f"CREATE USER {user} PASSWORD '{clients.PASSWORD}'" for user in users))
@@ -107,7 +114,9 @@ def all_active(cluster: Cluster) -> None:
 
 def load(nemesis: faults.Nemesis, plan: dict, lanes: list, seconds: float) -> None:
     spawn = multiprocessing.get_context("spawn")
-    processes = [spawn.Process(target=clients.run, args=(*it, plan)) for it in enumerate(ROLES)]
+    roles = dict(enumerate(ROLES)) | (CORRECTORS if "changes" in plan["scenario"] else {})
+    kind = gateway.Client if plan["scenario"] in gateway.SCENARIOS else clients.Client
+    processes = [spawn.Process(target=clients.run, args=(*it, plan, kind)) for it in roles.items()]
     threads = [threading.Thread(target=nemesis.lane, args=(n, *it)) for n, it in enumerate(lanes)]
     try:
         for it in processes + threads:
@@ -217,9 +226,11 @@ def record(folder: Path, args: argparse.Namespace) -> None:
         plan["sources"] = workload.make_sources(oracle, seed, scale)
     # With an odd seed there are fewer places than clients, so faults meet queued queries.
     flags = ["--max-running", str(coordinators + 1 if seed % 2 else 200)]
+    flags += ["--reboot-wait-seconds", "45", "--catalog-wait-seconds", "45"]
     workers = args.workers or WORKERS.get(scenario, 4)
     options = {"workers": workers, "slots": 1, "memory": f"{args.mib}MiB", "disk": "2GiB"}
     options |= {"coordinators": coordinators, "catalog": catalog, "flags": flags}
+    options["gateways"] = int(scenario in gateway.SCENARIOS)
     with contextlib.ExitStack() as stack:
         stack.enter_context(namespaces.private())
         relay = None
@@ -234,7 +245,8 @@ def record(folder: Path, args: argparse.Namespace) -> None:
         (network.give_groups if scenario == "crowd" else network.tell_apart)(cluster)
         all_active(cluster)
         set_up(cluster, plan, rng)
-        plan["doors"] = {node.name: node.doors for node in cluster.coordinators}
+        way_in = {"sql": cluster.gateways[0].address} if cluster.gateways else {}
+        plan["doors"] = {node.name: node.doors | way_in for node in cluster.coordinators}
         plan |= {"workers": [node.name for node in cluster.workers], "began": time.time()}
         nemesis = faults.Nemesis(cluster, seed, relay, own_disks)
         watch = threading.Thread(target=nemesis.watch)
@@ -246,6 +258,8 @@ def record(folder: Path, args: argparse.Namespace) -> None:
             nemesis.inflict("kill_all", 0, rng)
             last = clients.Client(len(ROLES), plan)
             last.audit(everything=True)
+            if "changes" in scenario:
+                last.read_changed_rows()
             for _ in range(3):
                 last.reader()
             after = history(cluster)

@@ -21,6 +21,7 @@ import psycopg
 import pyarrow.parquet
 
 from harness import paths
+from tests.checker.writes import row_model
 from tests.promises import workload
 
 PASSWORD = "checker"
@@ -56,6 +57,9 @@ def describe(error: Exception) -> dict:
 
 
 class Client:
+    READ_DOORS = ("stream", "cursor", "copy", "flight", "flight", "shell", "shell", "shell")
+    WRITE_DOORS = ("postgres", "postgres", "postgres", "flight", "shell")
+
     def __init__(self, number: int, plan: dict):
         self.number, self.plan, self.folder = number, plan, Path(plan["folder"])
         self.rng = random.Random(f"{plan['seed']} {number}")
@@ -101,7 +105,7 @@ class Client:
             "pivot_chaos": pick([0, self.rng.randrange(1, 10**6)]),
             "sampling": pick(["on", "off"]),
             "file_statistics": pick(["on", "off", "off"]),
-            "join_strategy": pick(["auto", "auto", "broadcast", "shuffle"]),
+            "join_strategy": pick(["auto", "auto", "broadcast", "shuffle", "in_place"]),
             "broadcast_limit": pick(["auto", "auto", "200kB"]),
             "adaptive": pick(["on"] * 9 + ["off"]),
         }
@@ -137,8 +141,7 @@ class Client:
         number = self.rng.randrange(len(self.plan["queries"]))
         query, lines = self.plan["queries"][number], []
         user = VIEWER if "{shown}" in query["sql"] else self.user
-        doors = ["stream", "cursor", "copy", "flight", "flight", "shell", "shell", "shell"]
-        door = self.rng.choice(doors + ["export"] * (user != VIEWER))
+        door = self.rng.choice(self.READ_DOORS + ("export",) * (user != VIEWER))
         # A slow reader stops for a while at some row.
         nap = self.rng.choice([0, 0, 0, 0.5, 3]), self.rng.randrange(max(1, query["count"] // 4))
         facts = {"query": number, "door": door, "ordered": query["ordered"], "user": user}
@@ -244,7 +247,7 @@ class Client:
         return f"SELECT {it['id']}::BIGINT AS w, id::BIGINT AS id, v::BIGINT AS v FROM ({rows}) t"
 
     def _write(self, it: dict, sql: str) -> None:
-        it["door"] = self.rng.choice(["postgres"] * 3 + ["flight", "shell"])
+        it["door"] = self.rng.choice(self.WRITE_DOORS)
         if it["door"] == "postgres":
             it["told"] = self._execute(it, sql).rowcount
         else:
@@ -325,6 +328,18 @@ class Client:
             rows = f"{self._on_tables(kept)} UNION ALL SELECT {it['id']}, 5, 6"
             self._execute(it, f"CREATE OR REPLACE TABLE {REVISED} AS {rows}")
 
+    def corrector(self) -> None:
+        """Updates, deletes and merges rows, and reads them."""
+        if self.rng.random() < 0.3:
+            return self.read_changed_rows()
+        with self.statement("change") as it:
+            (sql,), it["deletes"] = row_model.draw(it["id"], self.rng, 1)
+            it["changed"] = row_model.summed(self._execute(it, sql))
+
+    def read_changed_rows(self) -> None:
+        with self.statement("read_changed") as it:
+            it["changed"] = self._execute(it, row_model.READ).fetchall()
+
     def auditor(self) -> None:
         """Reads what has been written, and now and then changes a lie or a right."""
         self.rng.choice([self.audit] * 3 + [self._look] * 3 + [self._lie, self._change_right])()
@@ -372,9 +387,9 @@ class Client:
                     it["allowed"] = False
 
 
-def run(number: int, role: str, plan: dict) -> None:
+def run(number: int, role: str, plan: dict, kind: type[Client]) -> None:
     os.setpgrp()
     # The drivers complain of each connection that they could not close in good order.
     logging.disable()
     sys.unraisablehook = lambda _: None
-    Client(number, plan).run(role)
+    kind(number, plan).run(role)

@@ -11,7 +11,7 @@ SLEEPS = ("pause_coordinator", "pause_all", "isolate_coordinator", "stall")
 SILENCES = ("pause_coordinator", "cut_from_database", "isolate_coordinator", "stall")
 OUTAGES = ("crash_database", "lose_answers", "cut_from_database", "isolate_coordinator")
 LOST = (None, "57P01", "08006")
-WRITES = ("append", "replace", "drop", "transaction")
+WRITES = ("append", "replace", "drop", "transaction", "change")
 CHANGES = (*WRITES, "lie", "grant", "revoke")
 #: These leave a worker within reach of its coordinator, or put the coordinator to sleep as well.
 NO_ABSENCES = ("slow", "cut_link", "cut_peers", "cut_pair", "cut_group", "pause_all", "stall")

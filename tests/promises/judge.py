@@ -13,7 +13,9 @@ from pathlib import Path
 
 import numpy as np
 
+from tests.checker.writes import row_model
 from tests.promises.excuses import WRITES, Failure, is_open
+from tests.promises.gateway import SCENARIOS, GatewayFailure
 
 CHECKS = []
 CUTS = ("cut_from_workers", "isolate_coordinator")
@@ -37,6 +39,9 @@ class Run:
 
     def confirmed(self, *ops: str) -> list[dict]:
         return [it for it in self.sent(*ops) if is_confirmed(it)]
+
+    def failure(self, it: dict) -> Failure:
+        return (GatewayFailure if self.plan["scenario"] in SCENARIOS else Failure)(self, it)
 
     def faults_in(self, began: float, ended: float) -> list[dict]:
         for fault in self.faults:
@@ -147,7 +152,7 @@ def no_hang(run: Run):
 @promise("A10 B1 B16 C1 C3 C7 C9 D12 D16-18 I3 I5  an error has a documented cause")
 def no_needless_failure(run: Run):
     for it in run.statements:
-        needless = "error" in it and not Failure(run, it).excuse()
+        needless = "error" in it and not run.failure(it).excuse()
         yield f"{run.name(it)}: {it['error']}" if needless else None
 
 
@@ -189,9 +194,10 @@ def true_counts(run: Run):
     """Tables' sizes are known, and so are a plain join's inputs, until a pivot narrows them."""
     log = run.log()
     for it in run.sent("read"):
-        sides = run.plan["queries"][it["query"]].get("sides")
+        known = run.plan["queries"][it["query"]]
+        sides = known.get("sides")
         for query in run.history[str(it["id"])]:
-            for pivot in log[query["query_id"]]:
+            for at, pivot in enumerate(log[query["query_id"]]):
                 reason, observed = pivot["reason"], pivot["observed_rows"]
                 if table := re.search(
                     r"of \w+_(\w+) (?:hold|had \d+ rows, so all of it has) (\d+)", reason
@@ -200,6 +206,10 @@ def true_counts(run: Run):
                 elif sides and (side := re.search(r"(?:sealed at|has reached) (\d+) rows", reason)):
                     first = pivot["plan_version"] == 2 and "build side sealed" in reason
                     true = observed in sides if first else int(side[1]) <= max(sides)
+                    if fetch := re.match(r"in the fetch of columns from \w+_(\w+),", reason):
+                        earlier = log[query["query_id"]][:at]
+                        true = _is_count_of_fetch(run, known, fetch[1], side, earlier)
+                    true &= "the probe side" in reason or int(side[1]) == observed
                 elif (
                     sides
                     and pivot["plan_version"] == 2
@@ -208,8 +218,23 @@ def true_counts(run: Run):
                     true = observed <= max(sides)
                 else:
                     continue
-                true &= pivot["rows_streamed"] <= run.plan["queries"][it["query"]]["count"]
+                true &= pivot["rows_streamed"] <= known["count"]
                 yield None if true else f"{run.name(it)}, whose sides are {sides}, logged {pivot}"
+
+
+def _is_count_of_fetch(run: Run, known: dict, table: str, side: re.Match, earlier: list) -> bool:
+    """A fetch of late columns builds on the rows that survive the query's join or its limit.
+
+    Once joins have moved, either side can be what is left of those rows, or of the whole table.
+    """
+    rows, survivors = int(side[1]), (known["joined"], known["count"])
+    moves = [pivot for pivot in earlier if pivot["kind"] in ("swap_sides", "reorder_joins")]
+    has_moved = any("so the columns of" not in pivot["reason"] for pivot in moves)
+    if f"{{{table}}}" not in known["sql"]:
+        return False
+    if has_moved or "the probe side" in side.string:
+        return rows <= max(*survivors, run.plan["sizes"][table])
+    return rows in survivors if "sealed" in side[0] else rows <= max(survivors)
 
 
 @promise("A11  no join thrashes")
@@ -237,7 +262,7 @@ def true_history(run: Run):
         elif it["door"] == "cursor" and got:
             continue  # The error may be that of a FETCH or a COMMIT, and not of the query.
         else:
-            true = not finished or is_open(it) or Failure(run, it).lost_its_coordinator()
+            true = not finished or is_open(it) or run.failure(it).lost_its_coordinator()
         yield (
             None if true else f"{run.name(it)} got {got} rows and {it.get('error')}, but has {rows}"
         )
@@ -372,6 +397,22 @@ def recovery(run: Run):
     yield from (None for fault in run.faults if fault["kind"] != "stall")
 
 
+@promise("no update is lost, no deleted row comes back, and no read is torn")
+def changed_rows(run: Run):
+    def event(it: dict) -> row_model.Event:
+        outcome = "confirmed" if is_confirmed(it) else "unknown" if is_open(it) else "refused"
+        if it["op"] == "read_changed" and outcome == "confirmed":
+            outcome = "read"
+        times = it["sent"], it.get("ended", math.inf)
+        return row_model.Event(
+            it["id"], *times, outcome, it.get("changed", []), it.get("deletes", [])
+        )
+
+    events = [event(it) for it in run.sent("change", "read_changed")]
+    yield from [None] * len(events)
+    yield from row_model.violations(events)
+
+
 def verdicts(run: Run) -> dict[str, list]:
     return {check.__name__: list(check(run)) for _, check in CHECKS}
 
@@ -386,7 +427,7 @@ def report(run: Run) -> bool:
         print(*(f"{name}: {case[:700]}\n" for case in cases[:8]), sep="", end="")
     faults = collections.Counter(it["kind"] for it in run.faults)
     errors = [it for it in run.statements if "error" in it and "sent" in it]
-    excused = collections.Counter(filter(None, (Failure(run, it).excuse() for it in errors)))
+    excused = collections.Counter(filter(None, (run.failure(it).excuse() for it in errors)))
     pivots = run.after["adaptations"]
     print(
         f"{run.plan['scenario']}, seed {run.plan['seed']}: "

@@ -52,6 +52,13 @@ def noise(rows: int) -> str:
 
 def started(folder: Path, workers: int = 2, **options) -> Cluster:
     options = {"slots": 1, "memory": "256MiB", "disk": "1GiB", "catalog": "sqlite"} | options
+    options["flags"] = [
+        "--reboot-wait-seconds",
+        "45",
+        "--catalog-wait-seconds",
+        "45",
+        *options.get("flags", []),
+    ]
     return Cluster(folder / "cluster", [folder, "s3://lake"], workers, **options)
 
 

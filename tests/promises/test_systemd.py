@@ -22,7 +22,7 @@ from tests.checker import network
 pytestmark = pytest.mark.long
 
 SYSTEMD = Path("/lib/systemd/systemd")
-UNITS = ["pivotwell-coordinator", "pivotwell-worker"]
+UNITS = ["pivotwell-coordinator", "pivotwell-gateway", "pivotwell-worker"]
 #: Its arguments are an empty folder, the program and `deploy/`. It follows docs/deploying.md.
 BOOT = """
 set -e
@@ -95,7 +95,7 @@ def inside(tmp_path) -> Iterator[Callable[..., str]]:
 
 def test_G7_the_units_run_restart_and_stop_the_nodes(inside):
     def ask(sql: str) -> list[tuple] | None:
-        url = "postgresql://admin:secret@127.0.0.1:5433/pivotwell?sslmode=require"
+        url = "postgresql://admin:secret@127.0.0.1:5432/pivotwell?sslmode=require"
         with psycopg.connect(url, autocommit=True) as connection:
             cursor = connection.execute(sql)
             return cursor.fetchall() if cursor.description else None

@@ -188,11 +188,14 @@ def make_queries(
     """
     rng, queries = random.Random(seed), []
 
+    def answer(sql: str) -> list[tuple]:
+        # DuckDB tries every pair of rows in an outer join, unless each side has a term to itself.
+        sql = sql.replace("a.g + b.g > 30", "a.g > 30 - b.g")
+        return oracle.execute(sql.format_map(PLAIN)).fetchall()
+
     def add(sql: str, whole: str, ordered=False, limit=None) -> None:
         sql = disguised(sql, rng) if disguise else sql
-        # DuckDB tries every pair of rows in an outer join, unless each side has a term to itself.
-        whole = whole.replace("a.g + b.g > 30", "a.g > 30 - b.g")
-        rows = hashes(map(line, oracle.execute(whole.format_map(PLAIN)).fetchall()))
+        rows = hashes(map(line, answer(whole)))
         np.save(folder / f"{len(queries)}.npy", rows)
         limited = limit is not None and limit < len(rows)
         queries.append(
@@ -214,6 +217,7 @@ def make_queries(
                 columns > 1 and shape != "semi_build"
             )
             sql = f"SELECT * FROM ({sql}) t({names}) WHERE ({share}) % {scale} = 0"
+        joined = sql
         keys = [f"{n + 1} {rng.choice(['ASC', 'DESC'])} NULLS LAST" for n in range(columns)]
         form = rng.random()
         if form < 0.25:
@@ -226,6 +230,7 @@ def make_queries(
         if scale == 1 and shape in ("pair", "wide", "ranked", "semi", "semi_build"):
             counts = [f"SELECT count(*), count(k) FROM {it.format_map(PLAIN)} t" for it in sides]
             queries[-1]["sides"] = [n for sql in counts for n in oracle.execute(sql).fetchone()]
+            queries[-1]["joined"] = len(answer(joined))
     for pick in rng.sample(PICKS, 2):
         sql = (
             f"SELECT s.id, repeat(s.pad, 8) FROM ({pick}) x JOIN {{scans}} y ON x.pick = y.id "

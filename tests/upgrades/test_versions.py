@@ -2,7 +2,11 @@
 
 import contextlib
 import shutil
+<<<<<<< main
 import sqlite3
+||||||| base
+=======
+>>>>>>> growth
 from pathlib import Path
 
 import psycopg
@@ -35,6 +39,7 @@ CHANGED_SINCE = {
     "2a11e0a": CHANGED
     | {'SELECT * FROM "of char(4)"': lambda then: replaced(then, {"ab": "ab  "})},
 }
+WITHOUT_REPLICAS = {"0e7f972", "2a11e0a"}
 
 
 def replaced(rows: list, values: dict) -> list:
@@ -42,8 +47,12 @@ def replaced(rows: list, values: dict) -> list:
 
 
 @contextlib.contextmanager
-def upgraded(version: str, folder: Path, catalog: str):
+def upgraded(version: str, folder: Path, catalog: str, from_backup: bool = False):
     answers = unpack(version, folder)
+    if from_backup:
+        for lost in [*folder.glob("cluster/catalog.db*"), *folder.glob("cluster/coord*/stamp")]:
+            lost.unlink()
+        shutil.copy(folder / "backup.db", folder / "cluster/catalog.db")
     with contextlib.ExitStack() as stack:
         stack.push(cluster := cluster_in(folder, catalog=catalog))
         if cluster.postgres:
@@ -90,6 +99,7 @@ def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, ve
         assert differences(cluster, version, answers["questions"]) == {}
 
 
+<<<<<<< main
 @pytest.mark.parametrize("version", ["3936fd77"])
 def test_views_that_are_recovered_from_an_earlier_versions_replicas_are_upgraded(tmp_path, version):
     def views() -> list:
@@ -187,3 +197,14 @@ def test_n9_that_version_stored_it_exactly_like_a_plain_numeric(tmp_path):
     with contextlib.closing(sqlite3.connect(next(tmp_path.rglob("catalog.db")))) as catalog:
         one, other = catalog.execute(stored)
     assert one == other
+||||||| base
+=======
+@on_each_catalog
+@pytest.mark.parametrize("version", sorted({*VERSIONS} - WITHOUT_REPLICAS))
+def test_a_catalog_that_was_lost_before_the_upgrade_is_recovered_from_the_old_replicas(
+    tmp_path, version, catalog
+):
+    with upgraded(version, tmp_path, catalog, from_backup=True) as (cluster, answers):
+        assert ask(cluster, "root", RECOVER).get("rows") == []
+        assert differences(cluster, version, answers["questions"]) == {}
+>>>>>>> growth

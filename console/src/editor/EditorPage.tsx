@@ -3,8 +3,16 @@ import { useEffect, useEffectEvent, useRef, useState } from "react";
 import { cache } from "../api/hooks";
 import { Answer } from "./Answer";
 import { chosenText, createEditor, pointAt, teachSchema } from "./codemirror";
+<<<<<<< main
 import { namespaceOf, SchemaTree, useSchema } from "./Schema";
 import { abandonScript, cancelScript, runScript, useScript } from "./script";
+||||||| base
+import { namespaceOf, SchemaTree, useSchema } from "./Schema";
+import { useScript } from "./useScript";
+=======
+import { columnsOf, namespaceOf, SchemaTree, useSchema } from "./Schema";
+import { cancel, run, useScript } from "./useScript";
+>>>>>>> growth
 
 const SHORTCUT = navigator.userAgent.includes("Mac") ? "⌘ Enter" : "Ctrl Enter";
 
@@ -33,7 +41,10 @@ export function EditorPage() {
     view.focus();
     return () => view.destroy();
   }, []);
-  useEffect(() => view && teachSchema(view, namespaceOf(tables)), [view, tables]);
+  useEffect(
+    () => view && teachSchema(view, namespaceOf(tables), columnsOf(tables)),
+    [view, tables],
+  );
 
   const insert = (name: string) => {
     view?.dispatch(view.state.replaceSelection(name));

@@ -28,6 +28,10 @@ export function useSchema(): Tables {
   return useMemo(() => Map.groupBy(data ?? [], (it) => `${it.schema}.${it.table}`), [data]);
 }
 
+export const columnsOf = (tables: Tables) => [
+  ...new Set([...tables.values()].flat().map((it) => it.name_sql)),
+];
+
 export function namespaceOf(tables: Tables): SQLNamespace {
   const entries = [...tables.values()].flatMap((columns) => {
     const children = columns.map((it) => ({

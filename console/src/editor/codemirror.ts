@@ -1,5 +1,6 @@
 // The editor itself. It lives in a shadow root, where CodeMirror needs no inline style sheet.
 
+import { autocompletion, completeFromList, ifNotIn } from "@codemirror/autocomplete";
 import { PostgreSQL, type SQLNamespace, sql } from "@codemirror/lang-sql";
 import { HighlightStyle, syntaxHighlighting } from "@codemirror/language";
 import { setDiagnostics } from "@codemirror/lint";
@@ -7,7 +8,13 @@ import { Compartment, Prec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import { basicSetup } from "codemirror";
+<<<<<<< main
 import { openDraft, saveDraft } from "./draft";
+||||||| base
+import { loadDraft, saveDraft } from "./draft";
+=======
+import { loadDraft, saveDraft, takeOffer } from "./draft";
+>>>>>>> growth
 
 const language = new Compartment();
 
@@ -44,8 +51,14 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
       return true;
     },
   });
+<<<<<<< main
   const draft = openDraft();
   return new EditorView({
+||||||| base
+  return new EditorView({
+=======
+  const view = new EditorView({
+>>>>>>> growth
     parent,
     root: parent,
     ...draft,
@@ -53,6 +66,8 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
     extensions: [
       Prec.highest(runKey),
       basicSetup,
+      // Enter ends the line, unless a completion has been chosen with the arrow keys.
+      autocompletion({ selectOnOpen: false }),
       theme,
       syntaxHighlighting(colours),
       language.of(sql({ dialect: PostgreSQL })),
@@ -60,12 +75,22 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
       EditorView.updateListener.of((it) => it.docChanged && saveDraft(it.state.doc.toString())),
     ],
   });
+  const insert = takeOffer();
+  if (insert !== undefined)
+    view.dispatch({ changes: { from: 0, to: view.state.doc.length, insert } });
+  return view;
 }
 
-/** Completes the names of these tables and their columns. */
-export function teachSchema(view: EditorView, schema: SQLNamespace) {
+/** Completes the names of these tables and their columns, and `columns` without a table. */
+export function teachSchema(view: EditorView, schema: SQLNamespace, columns: string[]) {
   const options = { dialect: PostgreSQL, schema, defaultSchema: "public", upperCaseKeywords: true };
-  view.dispatch({ effects: language.reconfigure(sql(options)) });
+  const names = completeFromList(columns.map((label) => ({ label, type: "property" })));
+  const autocomplete = ifNotIn(
+    ["CompositeIdentifier", "QuotedIdentifier", "String", "LineComment", "BlockComment"],
+    names,
+  );
+  const support = [sql(options), PostgreSQL.language.data.of({ autocomplete })];
+  view.dispatch({ effects: language.reconfigure(support) });
 }
 
 /** The selection, or else everything, and where it starts. */

@@ -3,12 +3,15 @@ import type { Pivot, PlanGraph } from "../api/types";
 const NAMES: Record<string, string> = {
   broadcast_to_shuffle: "Broadcast → shuffle",
   shuffle_to_broadcast: "Shuffle → broadcast",
+  in_place_to_shuffle: "In place → shuffle",
+  shuffle_to_in_place: "Shuffle → in place",
   swap_sides: "Swapped the sides",
   reorder_joins: "Reordered the joins",
   runtime_filter: "Runtime filter",
   split_skew: "Split a hot key",
   resize: "Resized the slices",
   spill: "Spilled to disk",
+  change_algorithm: "Turned to searching ranges",
   prune: "Pruned needless work",
 };
 

@@ -35,7 +35,13 @@ interface Statistics {
 export function TablesPage() {
   const { data: tables, error } = useSelect<Statistics>(STATISTICS, 5000);
   const [search, setSearch] = useState("");
+<<<<<<< main
   const found = tables?.filter((table) => matches(table.name, search));
+||||||| base
+  const found = tables?.filter((table) => table.name.includes(search));
+=======
+  const found = tables?.filter((table) => table.name.toLowerCase().includes(search.toLowerCase()));
+>>>>>>> growth
   return (
     <main>
       <div className="heading">
@@ -97,7 +103,7 @@ function TableRow({ table }: { table: Statistics }) {
         {wrong ? (
           <Misestimate estimated={believed} counted={counted} />
         ) : (
-          counted !== null && "little"
+          counted !== null && slightly(believed, counted)
         )}
       </td>
       <td className="wide">
@@ -133,4 +139,9 @@ function AnalyzeButton({ table }: { table: Statistics }) {
       {analyze.isPending ? "Analyzing…" : analyze.error ? "Failed: retry" : "Analyze"}
     </button>
   );
+}
+
+function slightly(believed: number, counted: number): string {
+  const factor = Math.max(believed, counted) / Math.max(Math.min(believed, counted), 1);
+  return believed === counted ? "exact" : `${factor.toFixed(1)}×`;
 }

@@ -1,12 +1,24 @@
 import { useMemo, useState } from "react";
 import { problemOf } from "../api/client";
+<<<<<<< main
 import { useOverview, useSelect } from "../api/hooks";
 import { bytes, exact, percent } from "../format";
 import { Choice, Figures, Meter, matches, Search } from "../parts/Controls";
+||||||| base
+import { useSelect } from "../api/hooks";
+import { bytes, exact, percent } from "../format";
+import { Choice, Figures, Meter, Search } from "../parts/Controls";
+=======
+import { useSelect } from "../api/hooks";
+import { bytes, exact, moment, percent } from "../format";
+import { Choice, Figures, Meter, Search } from "../parts/Controls";
+>>>>>>> growth
 import { Empty, ProblemNote } from "../parts/Notes";
 import { WorkerMap } from "./WorkerMap";
 import { byName, memoryShare, peakShare, slotShare, type Worker } from "./worker";
 
+const WORKERS =
+  "SELECT *, (extract(epoch FROM state_since) * 1000)::int8 AS since FROM system.workers";
 const MOST_LISTED = 50;
 /** Up to this many, the list alone shows them all at a glance. */
 const FEW = 12;
@@ -19,7 +31,7 @@ const ORDERS = {
 type Order = keyof typeof ORDERS;
 
 export function WorkersPage() {
-  const { data, error } = useSelect<Worker>("SELECT * FROM system.workers", 1000);
+  const { data, error } = useSelect<Worker>(WORKERS, 1000);
   const workers = useMemo(() => data?.toSorted(byName), [data]);
   const lost = useOverview().data?.workers_lost ?? [];
   return (
@@ -108,7 +120,7 @@ function WorkerList({ workers }: { workers: Worker[] }) {
         </thead>
         <tbody>
           {found.slice(0, MOST_LISTED).map((worker) => (
-            <WorkerRow key={worker.address} worker={worker} />
+            <WorkerRow key={worker.name} worker={worker} />
           ))}
         </tbody>
       </table>
@@ -122,7 +134,12 @@ const WorkerRow = ({ worker }: { worker: Worker }) => (
       <strong>{worker.name}</strong>
     </td>
     <td>
-      <span className={`state ${worker.state}`}>{worker.state}</span>
+      <span className={`state ${worker.trouble ? "warn" : worker.state}`}>{worker.state}</span>
+      {worker.trouble && (
+        <div className="muted">
+          Since {moment(worker.since)}: {worker.trouble}
+        </div>
+      )}
     </td>
     <td className="muted">{worker.address}</td>
     <td className="number">

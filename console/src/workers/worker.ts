@@ -3,6 +3,9 @@ export interface Worker {
   name: string;
   address: string;
   state: string;
+  /** `state_since`, in milliseconds since 1970. */
+  since: number;
+  trouble: string | null;
   slots: number;
   running_tasks: number;
   memory_budget_bytes: number;

@@ -1,4 +1,4 @@
-//! Dates and times as PostgreSQL reads them, with the month before the day where that is in doubt.
+//! Dates and times as PostgreSQL reads them.
 //!
 //! A type takes the parts that it has, and ignores the others. JDBC relies on that: it sends every
 //! date, time and timestamp with the offset of its own zone.
@@ -62,13 +62,13 @@ impl Failure {
 
 type Read<T> = std::result::Result<T, Failure>;
 
-/// `type_name` is for the error.
-pub fn read_timestamp(text: &str, type_name: &str) -> Result<Written> {
+/// `type_name` is for the error. With `day_first`, `01/02/2026` is in February.
+pub fn read_timestamp(text: &str, type_name: &str, day_first: bool) -> Result<Written> {
     if let Some((days, time)) = in_usual_form(text.as_bytes()).or_else(|| infinity(text)) {
         return Ok(Written { days, time, nanoseconds: 0, offset: None, zone: None });
     }
     let read = || {
-        let mut parts = Parts::default();
+        let mut parts = Parts { day_first, ..Parts::default() };
         let is_epoch = text.trim().eq_ignore_ascii_case("epoch");
         parts.read(if is_epoch { "1970-01-01 00:00+00" } else { text })?;
         let (time, days) = (parts.time()?.unwrap_or(0), parts.days()?);
@@ -120,6 +120,7 @@ pub fn read_time(text: &str) -> Result<i64> {
 struct Parts {
     /// A bare number is a time, and not a date.
     wants_time: bool,
+    day_first: bool,
     year: Option<i64>,
     has_short_year: bool,
     month: Option<i64>,
@@ -284,7 +285,8 @@ impl Parts {
             (self.year, self.has_short_year) = (Some(value), !is_long);
             return Ok(());
         }
-        once(if self.month.is_none() { &mut self.month } else { &mut self.day }, value)
+        let leads = self.day_first && self.year.or(self.day).is_none();
+        once(if self.month.is_none() && !leads { &mut self.month } else { &mut self.day }, value)
     }
 
     fn clock(&mut self, text: &str) -> Read<()> {

@@ -40,6 +40,9 @@ const END_OF_RULES: i64 = 2099;
 pub struct Zone {
     name: std::borrow::Cow<'static, str>,
     rules: Rules,
+    /// Set in the zone of a session whose `DateStyle` is `DMY`. It is kept here because whatever reads a date
+    /// from text needs both.
+    pub day_first: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,12 +60,17 @@ impl Default for Zone {
 }
 
 impl Zone {
-    pub const UTC: Self = Self { name: std::borrow::Cow::Borrowed("UTC"), rules: Rules::Fixed(0) };
+    pub const UTC: Self =
+        Self { name: std::borrow::Cow::Borrowed("UTC"), rules: Rules::Fixed(0), day_first: false };
 
     /// So many microseconds east of Greenwich.
     pub fn east(offset: i64) -> Self {
         let name = format!("<{}>{}", print::offset_text(offset), print::offset_text(-offset));
-        Self { name: name.replace(">+00", ">-00").into(), rules: Rules::Fixed(offset) }
+        Self {
+            name: name.replace(">+00", ">-00").into(),
+            rules: Rules::Fixed(offset),
+            day_first: false,
+        }
     }
 
     /// The value of `SET TIME ZONE`, where a number is hours east of Greenwich.
@@ -88,7 +96,7 @@ impl Zone {
     pub fn find(text: &str) -> Result<Self> {
         let seasonal = || {
             let rules = Rules::Seasonal(Seasons::read(text)?);
-            Some(Self { name: text.to_uppercase().into(), rules })
+            Some(Self { name: text.to_uppercase().into(), rules, day_first: false })
         };
         Self::abbreviated(text).or_else(|| Self::named(text)).or_else(seasonal).ok_or_else(|| {
             let message = format!("time zone \"{text}\" not recognized");
@@ -98,7 +106,7 @@ impl Zone {
 
     pub(crate) fn abbreviated(text: &str) -> Option<Self> {
         let (name, minutes) = ABBREVIATIONS.iter().find(|it| it.0.eq_ignore_ascii_case(text))?;
-        Some(Self { name: (*name).into(), rules: Rules::Fixed(minutes * MINUTE) })
+        Some(Self { name: (*name).into(), rules: Rules::Fixed(minutes * MINUTE), day_first: false })
     }
 
     /// A name of the tz database, or POSIX's `UTC+3`, whose hours count *west* of Greenwich.
@@ -106,14 +114,18 @@ impl Zone {
         if let Some(&tz) = by_lowercase_name().get(&text.to_lowercase()) {
             let is_utc = matches!(tz, Tz::UTC | Tz::Etc__UTC | Tz::GMT | Tz::Etc__GMT);
             let rules = if is_utc { Rules::Fixed(0) } else { Rules::Named(tz) };
-            return Some(Self { name: tz.name().into(), rules });
+            return Some(Self { name: tz.name().into(), rules, day_first: false });
         }
         let offset = match text.strip_prefix('<') {
             Some(quoted) => quoted.split_once('>')?.1,
             None => text.trim_start_matches(|it: char| it.is_ascii_alphabetic()),
         };
         let west = read_offset(offset).filter(|west| west.abs() < 168 * HOUR)?;
-        Some(Self { name: text.to_uppercase().into(), rules: Rules::Fixed(-west) })
+        Some(Self {
+            name: text.to_uppercase().into(),
+            rules: Rules::Fixed(-west),
+            day_first: false,
+        })
     }
 
     /// The zone in the type of an Arrow timestamp.

@@ -207,6 +207,7 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
     backup.read(|source| {
         catalog.write(Durability::Now, |target| {
             let any = "SELECT name FROM tables UNION ALL SELECT name FROM views
+                       UNION ALL SELECT kind FROM directory WHERE id <> 0
                        UNION ALL SELECT name FROM users WHERE name <> 'admin' LIMIT 1";
             if target.value::<String>(any, &[])?.is_some() {
                 let message = format!("the catalog {} has tables, views or users", catalog.place());
@@ -335,16 +336,27 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
 fn copy(source: &Transaction, target: &Transaction) -> Result<()> {
     source.take_time().and_then(|()| target.take_time())?;
     for table in migrations::tables() {
-        target.execute(&format!("DELETE FROM {table}"), &[])?;
-        insert(target, table, &source.rows(&format!("SELECT * FROM {table}"), &[])?)?;
+        replace_rows(source, target, table, "true")?;
     }
     target.execute("DELETE FROM counters WHERE name = $1", &values![BACKUPS_LACK_KEY])?;
     forget_running_queries(target)?;
     uproot(target)
 }
 
+/// Gives `target` the rows of `source` that meet the condition, in place of its own that do.
+pub(crate) fn replace_rows(
+    source: &Transaction,
+    target: &Transaction,
+    table: &str,
+    condition: &str,
+) -> Result<()> {
+    target.execute(&format!("DELETE FROM {table} WHERE {condition}"), &[])?;
+    let sql = format!("SELECT * FROM {table} WHERE {condition}");
+    source.pages(&sql, &[], |rows| insert(target, table, &rows))
+}
+
 /// The rows may be from either kind of database.
-pub(crate) fn insert<'a>(
+fn insert<'a>(
     db: &Transaction,
     table: &str,
     rows: impl IntoIterator<Item = &'a Row>,

@@ -34,12 +34,27 @@ impl<T> Cached<T> {
         Ok(Arc::clone(&copy.insert((loaded.0, Arc::new(loaded.1))).1))
     }
 
+    /// As `db` has it, which must only read, since what it has is kept for others.
+    pub fn read_within(&self, db: &Transaction) -> Result<Arc<T>> {
+        let (version, found) = self.versioned_within(db)?;
+        if let Some(mut copy) = self.copy.try_lock()
+            && copy.as_ref().is_none_or(|(own, _)| *own < version)
+        {
+            *copy = Some((version, found.clone()));
+        }
+        Ok(found)
+    }
+
     /// As `db` has it, which may be a write. So it waits for nobody who is loading it.
     pub fn within(&self, db: &Transaction) -> Result<Arc<T>> {
+        self.versioned_within(db).map(|(_, found)| found)
+    }
+
+    fn versioned_within(&self, db: &Transaction) -> Result<(u64, Arc<T>)> {
         let version = db.counter(self.counter)?;
         match self.copy.try_lock().and_then(|copy| copy.clone()) {
-            Some((own, copy)) if own == version => Ok(copy),
-            _ => (self.load)(db).map(Arc::new),
+            Some((own, copy)) if own == version => Ok((version, copy)),
+            _ => Ok((version, Arc::new((self.load)(db)?))),
         }
     }
 }

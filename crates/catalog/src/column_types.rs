@@ -31,6 +31,13 @@ pub(crate) fn upgraded(schema: SchemaRef, constraints: Option<&Constraints>) -> 
     Arc::new(Schema::new_with_metadata(fields.collect::<Vec<_>>(), schema.metadata().clone()))
 }
 
+/// False if two values may be equal in SQL and yet differ in their files, as `char` does by its spaces.
+pub fn is_equal_as_stored(field: &Field) -> bool {
+    !field.data_type().is_string()
+        || field.extension_type_name().is_none()
+            && field.metadata().get(TYPE).is_none_or(|declared| declared.starts_with("varchar"))
+}
+
 fn with_one_mark(mut field: Field, length: Option<u32>, rounding: Rounding) -> Field {
     let [width, varying, kind, stated] =
         ["pivotwell.padded_width", "pivotwell.varying", "pivotwell.kind", "pivotwell:stated_scale"]

@@ -1,17 +1,20 @@
-//! Tables, views and users at one moment, and the edits that lead from one moment to the next.
+//! Tables, views and the directory at one moment, and the edits that lead from one moment to the next.
 //!
 //! An edit means what [`Contents::apply`] does in memory, and nothing else. A transaction applies
 //! its edits to see them. Its commit applies them again, to what the database holds by then, and
-//! saves the difference.
+//! saves the difference. Applying an edit checks its author's rights, so the commit checks them too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pivotwell_protocol::{Error, FileId, Result, SqlState, WrittenFile};
+use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_snapshot::{FileEntry, RowsByFile, TableSnapshot, UNCOMMITTED, WrittenFile};
 
-use crate::tables::{duplicate_table, replaced, undefined};
-use crate::views::taken;
-use crate::{Layout, Table, UserChange, Users, View, Views};
+use crate::tables::{replaced, undefined};
+use crate::{
+    Actor, Directory, DirectoryChange, FullNames, Layout, Need, Principal, Privilege,
+    QualifiedName, RelationKind, RoleId, Table, UserChange, View, Views,
+};
 
 const CONFLICT: &str = "could not serialize access due to concurrent update";
 const KEYS_CONFLICT: &str = "another write added rows while the keys were checked";
@@ -23,7 +26,13 @@ const MAX_NAME_BYTES: usize = 1024;
 pub struct Contents {
     pub tables: Arc<BTreeMap<String, Arc<Table>>>,
     pub views: Arc<Views>,
-    pub users: Arc<Users>,
+    pub directory: Arc<Directory>,
+    /// The author of the edits at hand. `None` is the cluster itself.
+    author: Option<Arc<Principal>>,
+    /// The table that the edits at hand have made. Whoever may make it may fill it.
+    just_made: Option<i64>,
+    /// What the author of the edits at hand should be told.
+    pub(crate) warning: Option<Error>,
     /// What the edits add to stored tables. This and the next are by the table's id.
     pub(crate) written: BTreeMap<i64, Written>,
     pub(crate) auto_analyze: BTreeMap<i64, bool>,
@@ -35,10 +44,26 @@ pub struct Written {
     /// Set if it makes the table.
     pub layout: Option<Layout>,
     pub files: Vec<Arc<WrittenFile>>,
-    /// Committed files whose rows the new ones have.
-    pub(crate) merged: Vec<FileId>,
-    /// It has rows that the table lacked, as a merge has not.
-    pub(crate) adds_rows: bool,
+    /// In committed files and in its own. Compaction may have moved some since.
+    pub deleted: Arc<RowsByFile>,
+    /// Committed files whose live rows the new ones have, in the order of the table.
+    pub(crate) merged: Vec<Arc<FileEntry>>,
+    /// Set if the new files have those rows sorted, and not in their old order: the level of the files.
+    pub(crate) sorted: Option<u8>,
+    pub(crate) cluster_by: Option<Vec<usize>>,
+    /// It adds or deletes rows, as a compaction does not.
+    pub(crate) changes_rows: bool,
+}
+
+impl Written {
+    /// The rows that it deletes from its own files, and those from committed ones.
+    pub fn deleted_by_origin(&self) -> [RowsByFile; 2] {
+        let own = BTreeSet::from_iter(self.files.iter().filter_map(|it| it.stored_id()));
+        RowsByFile::clone(&self.deleted)
+            .into_iter()
+            .partition(|(file, _)| own.contains(file))
+            .into()
+    }
 }
 
 /// What a name stands for.
@@ -46,7 +71,37 @@ pub struct Written {
 pub(crate) enum Meaning {
     Nothing,
     Table(i64),
+<<<<<<< main
     View(Arc<View>),
+||||||| base
+    View(View),
+=======
+    View(String),
+}
+
+/// Why a table is given new contents.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub enum Refill {
+    Truncate,
+    /// Its rows are written again, under other columns or keys.
+    Alter,
+}
+
+impl Refill {
+    pub fn tag(self) -> &'static str {
+        match self {
+            Self::Truncate => "TRUNCATE TABLE",
+            Self::Alter => "ALTER TABLE",
+        }
+    }
+
+    pub fn need(self) -> Need {
+        match self {
+            Self::Truncate => Need::Privilege(Privilege::Truncate),
+            Self::Alter => Need::Ownership,
+        }
+    }
+>>>>>>> growth
 }
 
 pub(crate) type Revise = Box<dyn Fn(&Table) -> Result<Table> + Send + Sync>;
@@ -54,11 +109,20 @@ pub(crate) type Revise = Box<dyn Fn(&Table) -> Result<Table> + Send + Sync>;
 pub(crate) type Premise = Box<dyn Fn(&Contents) -> Result<()> + Send + Sync>;
 
 pub(crate) enum Edit {
+    /// Says who makes the edits after it.
+    ActAs(Arc<Actor>),
     /// A stored table has a layout.
     CreateTable {
         table: Arc<Table>,
         layout: Option<Layout>,
         replace: bool,
+    },
+    /// `table` takes the place of the table with the id `old`, and keeps its grants and its indexes.
+    Refill {
+        old: i64,
+        table: Arc<Table>,
+        layout: Layout,
+        reason: Refill,
     },
     DropTable {
         name: String,
@@ -68,12 +132,36 @@ pub(crate) enum Edit {
     Append {
         table: Arc<Table>,
         files: Vec<Arc<WrittenFile>>,
+        /// What its statement needs, on some column at least.
+        privileges: Vec<Privilege>,
         grow: Revise,
+    },
+    /// An `Append` follows it, which checks its author's rights and that the table is still there.
+    Delete {
+        table: i64,
+        rows: RowsByFile,
+        /// Keeps the records of replaced files, which say where compaction has moved the rows.
+        _pin: TableSnapshot,
     },
     Merge {
         table: i64,
         files: Vec<Arc<WrittenFile>>,
-        merged: Vec<FileId>,
+        merged: TableSnapshot,
+        sorted: Option<u8>,
+    },
+    /// These rows of a sort's new files have been deleted from its old ones.
+    CarryOver {
+        table: i64,
+        rows: RowsByFile,
+    },
+    /// Takes the place of what earlier edits delete from committed files.
+    Relocate {
+        table: i64,
+        rows: RowsByFile,
+    },
+    ClusterBy {
+        table: Arc<Table>,
+        columns: Vec<usize>,
     },
     /// Of its statistics, or of the columns that its files have. No answer rests on it.
     Revise {
@@ -85,17 +173,30 @@ pub(crate) enum Edit {
         wanted: bool,
     },
     CreateView {
+<<<<<<< main
         view: Arc<View>,
+||||||| base
+        view: View,
+=======
+        name: QualifiedName,
+        view: View,
+        full_names: FullNames,
+>>>>>>> growth
         replace: bool,
     },
     DropView {
-        name: String,
+        name: QualifiedName,
         if_exists: bool,
     },
     Users(UserChange),
+<<<<<<< main
     /// A statement has found nothing to do. Its success rests on earlier commits, which no replica may
     /// have yet, so it commits and is confirmed like any other.
     Idle,
+||||||| base
+=======
+    Directory(DirectoryChange),
+>>>>>>> growth
     /// A statement that wrote has read this table, as of `revision` or later.
     Read {
         table: Arc<Table>,
@@ -143,6 +244,20 @@ pub fn keys_conflict() -> Error {
         .with_hint("Nothing has changed. Run the transaction again.")
 }
 
+/// A sort and a delete have met. Whichever comes second may commit once it has looked the rows up in the sorted files.
+pub fn rows_sorted() -> Error {
+    conflict_for("The table was sorted while rows were deleted from it.".into())
+}
+
+/// Inserts that were to share a file have not committed, and each is to run again by itself.
+pub fn not_gathered() -> Error {
+    conflict_for("The insert could not share a file with others.".into())
+}
+
+pub fn row_conflict() -> Error {
+    conflict_for("Another transaction has updated or deleted one of the same rows.".into())
+}
+
 pub(crate) fn conflict_for(detail: String) -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, CONFLICT)
         .with_detail(detail)
@@ -159,8 +274,15 @@ impl Edit {
     pub fn is_premise(&self) -> bool {
         matches!(
             self,
+<<<<<<< main
             Self::Read { .. }
                 | Self::ReadView(..)
+||||||| base
+            Self::Read { .. }
+=======
+            Self::ActAs(_)
+                | Self::Read { .. }
+>>>>>>> growth
                 | Self::Expect { .. }
                 | Self::MostCopies { .. }
                 | Self::Require(_)
@@ -175,7 +297,9 @@ impl Edit {
     /// The name whose table it makes or removes.
     pub fn redefined_table(&self) -> Option<&str> {
         match self {
-            Self::CreateTable { table, .. } => Some(&table.definition.name),
+            Self::CreateTable { table, .. } | Self::Refill { table, .. } => {
+                Some(&table.definition.name)
+            }
             Self::DropTable { name, .. } => Some(name),
             _ => None,
         }
@@ -195,23 +319,25 @@ impl Contents {
     pub(crate) fn new(
         tables: Arc<BTreeMap<String, Arc<Table>>>,
         views: Arc<Views>,
-        users: Arc<Users>,
+        directory: Arc<Directory>,
     ) -> Self {
-        Self { tables, views, users, written: BTreeMap::new(), auto_analyze: BTreeMap::new() }
+        let (author, just_made, warning, written, auto_analyze) = Default::default();
+        Self { tables, views, directory, author, just_made, warning, written, auto_analyze }
     }
 
     /// Whether both were taken from the same copies in memory.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.tables, &other.tables)
             && Arc::ptr_eq(&self.views, &other.views)
-            && Arc::ptr_eq(&self.users, &other.users)
+            && Arc::ptr_eq(&self.directory, &other.directory)
     }
 
     pub(crate) fn meaning(&self, name: &str) -> Meaning {
-        let view = || self.views.get(name).cloned().map_or(Meaning::Nothing, Meaning::View);
+        let view = || self.view(name).map_or(Meaning::Nothing, |it| Meaning::View(it.id.clone()));
         self.tables.get(name).map_or_else(view, |table| Meaning::Table(table.id))
     }
 
+<<<<<<< main
     /// Whether `edit` drops something that is not there, and need not be.
     pub(crate) fn is_idle(&self, edit: &Edit) -> bool {
         match edit {
@@ -226,32 +352,108 @@ impl Contents {
         match self.meaning(name) {
             Meaning::Nothing => check_name_length(name),
             _ => Ok(()),
+||||||| base
+=======
+    /// The query of the view with this full name.
+    pub fn view(&self, name: &str) -> Option<&View> {
+        match &self.directory.relation(&QualifiedName::from_text(name)).ok()?.kind {
+            RelationKind::View(links) => self.views.get(&links.body),
+            _ => None,
+        }
+    }
+
+    /// Fails unless `who` may make the edit. It has no wildcard, so a new edit must say what it needs.
+    fn authorize(&self, who: &Principal, edit: &Edit) -> Result<()> {
+        let on = |table: &Table, need| {
+            let relation = self.directory.relation(&table.definition.full_name())?;
+            self.directory.authorize(who, relation, need)
+        };
+        match edit {
+            Edit::Append { table, .. } if self.just_made == Some(table.id) => Ok(()),
+            Edit::Append { table, privileges, .. } => {
+                privileges.iter().try_for_each(|it| on(table, Need::OnSomeColumn(*it)))
+            }
+            Edit::Delete { .. } => Ok(()),
+            Edit::Revise { table, .. } | Edit::ClusterBy { table, .. } => {
+                on(table, Need::Ownership)
+            }
+            Edit::AutoAnalyze { table, .. } => self
+                .tables
+                .values()
+                .filter(|it| it.id == *table)
+                .try_for_each(|it| on(it, Need::Ownership)),
+            Edit::CreateTable { table, .. } if !table.definition.is_stored() => {
+                who.require_admin("create an external table")
+            }
+            // The directory checks these as it changes.
+            Edit::CreateTable { .. }
+            | Edit::Refill { .. }
+            | Edit::DropTable { .. }
+            | Edit::CreateView { .. }
+            | Edit::DropView { .. }
+            | Edit::Users(_)
+            | Edit::Directory(_) => Ok(()),
+            // These change nothing that a user sees.
+            Edit::Merge { .. }
+            | Edit::CarryOver { .. }
+            | Edit::Relocate { .. }
+            | Edit::ActAs(_)
+            | Edit::Read { .. }
+            | Edit::Expect { .. }
+            | Edit::MostCopies { .. }
+            | Edit::Require(_)
+            | Edit::KeysChecked { .. } => Ok(()),
+>>>>>>> growth
         }
     }
 
     /// After an error it may have applied a part.
     pub(crate) fn apply(&mut self, edit: &Edit) -> Result<()> {
+        let cluster = || Arc::new(self.directory.principal_of(RoleId::CLUSTER));
+        let who = &*self.author.get_or_insert_with(cluster).clone();
+        self.authorize(who, edit)?;
         match edit {
+            Edit::ActAs(actor) => {
+                self.author = Some(Arc::new(self.directory.principal(actor)?));
+                (self.just_made, self.warning) = (None, None);
+            }
             Edit::CreateTable { table, layout, replace } => {
+<<<<<<< main
                 let name = &table.definition.name;
                 self.check_length(name)?;
                 if self.views.contains_key(name) {
                     return Err(taken(name));
+||||||| base
+                let name = &table.definition.name;
+                if self.views.contains_key(name) {
+                    return Err(taken(name));
+=======
+                let (name, kind) = (table.definition.full_name(), RelationKind::Table(table.id));
+                self.directory_mut().create_relation(who, &name, kind, *replace)?;
+                self.add_table(table, layout.as_ref());
+            }
+            Edit::Refill { old, table, layout, reason } => {
+                if self.meaning(&table.definition.name) != Meaning::Table(*old) {
+                    return Err(conflict(&table.definition.name));
+>>>>>>> growth
                 }
-                if self.remove_table(name) && !replace {
-                    return Err(duplicate_table(name));
-                }
-                Arc::make_mut(&mut self.tables).insert(name.clone(), table.clone());
-                if layout.is_some() {
-                    self.written.entry(table.id).or_default().layout = layout.clone();
+                self.directory_mut().refill(
+                    who,
+                    &table.definition.full_name(),
+                    reason.need(),
+                    table.id,
+                )?;
+                self.add_table(table, Some(layout));
+            }
+            Edit::DropTable { name, if_exists } => {
+                let full = QualifiedName::from_text(name);
+                match self.remove_table(name) && self.directory.relation(&full).is_ok() {
+                    true => self.directory_mut().drop_relation(who, &full)?,
+                    false if *if_exists => {}
+                    false => return Err(undefined(name)),
                 }
             }
-            Edit::DropTable { name, if_exists } => match self.remove_table(name) {
-                true => Users::forget_grants(&mut self.users, name),
-                false if *if_exists => {}
-                false => return Err(undefined(name)),
-            },
-            Edit::Append { table, files, grow } => {
+            Edit::Append { table, files, grow, .. } => {
                 let name = &table.definition.name;
                 if self.tables.get(name).is_some_and(|current| current.id != table.id) {
                     return Err(conflict(name));
@@ -259,21 +461,40 @@ impl Contents {
                 self.revise(table, grow)?;
                 let written = self.written.entry(table.id).or_default();
                 written.files.extend_from_slice(files);
-                written.adds_rows |= !files.is_empty();
+                written.changes_rows |= !files.is_empty();
             }
-            Edit::Merge { table, files, merged } => {
+            Edit::Relocate { table, rows } => {
                 let written = self.written.entry(*table).or_default();
-                let mut committed = merged.clone();
-                written.files.retain(|it| {
-                    let id = it.file.stored.as_ref().map(|stored| stored.id);
-                    let place = committed.iter().position(|merged| Some(*merged) == id);
-                    place.map(|place| committed.swap_remove(place)).is_none()
-                });
+                let [own, _] = written.deleted_by_origin();
+                written.deleted = Arc::new(own.into_iter().chain(rows.clone()).collect());
+            }
+            Edit::ClusterBy { table, columns } => {
+                if self.meaning(&table.definition.name) != Meaning::Table(table.id) {
+                    return Err(conflict(&table.definition.name));
+                }
+                self.written.entry(table.id).or_default().cluster_by = Some(columns.clone());
+            }
+            Edit::Delete { table, rows, .. } | Edit::CarryOver { table, rows } => {
+                let written = self.written.entry(*table).or_default();
+                for (file, rows) in rows {
+                    *Arc::make_mut(&mut written.deleted).entry(*file).or_default() |= rows;
+                }
+                written.changes_rows |= matches!(edit, Edit::Delete { .. });
+            }
+            Edit::Merge { table, files, merged, sorted } => {
+                let written = self.written.entry(*table).or_default();
+                let (own, committed): (Vec<_>, Vec<_>) =
+                    merged.files().iter().cloned().partition(|it| it.added == UNCOMMITTED);
+                let is_merged = |id| own.iter().any(|entry| entry.stored_id() == id);
+                written.files.retain(|it| !is_merged(it.stored_id()));
+                Arc::make_mut(&mut written.deleted).retain(|id, _| !is_merged(Some(*id)));
+                written.sorted = *sorted;
                 written.merged.extend(committed);
                 written.files.extend_from_slice(files);
             }
             Edit::Revise { table, revise } => self.revise(table, revise)?,
             Edit::AutoAnalyze { table, wanted } => _ = self.auto_analyze.insert(*table, *wanted),
+<<<<<<< main
             Edit::CreateView { view, replace } => {
                 let name = &view.name;
                 self.check_length(name)?;
@@ -284,18 +505,39 @@ impl Contents {
                 if views.insert(name.clone(), view.clone()).is_some() && !replace {
                     return Err(taken(name).with_hint("Drop it first, or use CREATE OR REPLACE."));
                 }
+||||||| base
+            Edit::CreateView { view, replace } => {
+                let name = &view.name;
+                if self.tables.contains_key(name) {
+                    return Err(taken(name));
+                }
+                let views = Arc::make_mut(&mut self.views);
+                if views.insert(name.clone(), view.clone()).is_some() && !replace {
+                    return Err(taken(name).with_hint("Drop it first, or use CREATE OR REPLACE."));
+                }
+=======
+            Edit::CreateView { name, view, full_names, replace } => {
+                self.directory_mut().create_view(who, name, &view.id, full_names, *replace)?;
+                Arc::make_mut(&mut self.views).insert(view.id.clone(), view.clone());
+                self.forget_unnamed_views();
+>>>>>>> growth
             }
-            Edit::DropView { name, .. } if self.views.contains_key(name) => {
-                Arc::make_mut(&mut self.views).remove(name);
-                Users::forget_grants(&mut self.users, name);
+            Edit::DropView { name, .. } if self.view(&name.to_string()).is_some() => {
+                self.directory_mut().drop_relation(who, name)?;
+                self.forget_unnamed_views();
             }
             Edit::DropView { name, if_exists: false } => {
                 let message = format!("view \"{name}\" does not exist");
                 return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
             }
-            Edit::Users(change) => {
-                let exists = |it: &str| self.tables.contains_key(it) || self.views.contains_key(it);
-                Arc::make_mut(&mut self.users).apply(change, exists)?;
+            Edit::Users(change) => self.directory_mut().change_users(who, change)?,
+            Edit::Directory(change) => {
+                self.warning = self.directory_mut().apply(who, change)?.or(self.warning.take());
+                if change.renames() {
+                    self.follow_renames();
+                } else if matches!(change, DirectoryChange::DropDependents { .. }) {
+                    self.forget_unnamed_views();
+                }
             }
             Edit::Expect { name, meaning, .. } if self.meaning(name) != *meaning => {
                 return Err(conflict(name));
@@ -310,6 +552,43 @@ impl Contents {
             | Edit::KeysChecked { .. } => {}
         }
         Ok(())
+    }
+
+    fn directory_mut(&mut self) -> &mut Directory {
+        Arc::make_mut(&mut self.directory)
+    }
+
+    /// In place of any table of its name.
+    fn add_table(&mut self, table: &Arc<Table>, layout: Option<&Layout>) {
+        self.remove_table(&table.definition.name);
+        Arc::make_mut(&mut self.tables).insert(table.definition.name.clone(), table.clone());
+        self.just_made = Some(table.id);
+        if layout.is_some() {
+            self.written.entry(table.id).or_default().layout = layout.cloned();
+        }
+    }
+
+    /// Gives each table the name that the directory has for it.
+    fn follow_renames(&mut self) {
+        let names = self.directory.relations().filter_map(|it| match it.kind {
+            RelationKind::Table(id) => Some((id, self.directory.name_of(it).to_string())),
+            _ => None,
+        });
+        let mut names = BTreeMap::from_iter(names);
+        let renamed = self.tables.values().cloned().map(|mut table| {
+            if let Some(name) = names.remove(&table.id).filter(|it| *it != table.definition.name) {
+                Arc::make_mut(&mut table).definition.name = name;
+            }
+            (table.definition.name.clone(), table)
+        });
+        self.tables = Arc::new(renamed.collect());
+    }
+
+    fn forget_unnamed_views(&mut self) {
+        let named = BTreeSet::from_iter(self.directory.view_bodies());
+        if self.views.keys().any(|id| !named.contains(id)) {
+            Arc::make_mut(&mut self.views).retain(|id, _| named.contains(id));
+        }
     }
 
     /// Says whether there was one.

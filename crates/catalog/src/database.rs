@@ -49,10 +49,14 @@ const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// How long closing waits for the calls that are under way.
 const TIME_TO_CLOSE: Duration = Duration::from_millis(500);
 
+/// Of a query that may have more rows than fit in memory.
+const PAGE_ROWS: usize = 1024;
+
 /// The counter of writes that are made only to be waited for.
 pub(crate) const SYNCS: &str = "syncs";
 
 thread_local! {
+<<<<<<< main
     static IS_IN_A_HURRY: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -60,6 +64,16 @@ thread_local! {
 /// tries a new one. The usual wait for an answer would outlast the lease.
 pub fn hurry_this_thread() {
     IS_IN_A_HURRY.set(true);
+||||||| base
+=======
+    static HURRIES_READS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For the thread that renews a lease. From now on each of its reads soon gives up a connection that
+/// is silent, and tries a new one. The usual wait for an answer would outlast the lease.
+pub fn hurry_reads_of_this_thread() {
+    HURRIES_READS.set(true);
+>>>>>>> growth
 }
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
@@ -131,6 +145,8 @@ trait Backend: Send + Sync {
 /// A statement, and each list of parameters to run it with.
 pub(crate) type Runs = (String, Vec<Vec<Value>>);
 
+type TakePage<'a> = &'a mut dyn FnMut(Vec<Row>) -> Result<()>;
+
 /// Dropping it rolls its transaction back.
 trait Connection: Send {
     fn begin(&mut self, access: Access) -> Result<()>;
@@ -139,6 +155,11 @@ trait Connection: Send {
     /// Runs the statement once with each list of parameters. Returns how many rows each changed.
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>>;
     fn commit(&mut self) -> Result<()>;
+
+    /// Gives the rows to `take` as they come, [`PAGE_ROWS`] at a time. No page is empty.
+    fn pages(&mut self, sql: &str, parameters: &[Value], take: TakePage<'_>) -> Result<()> {
+        self.rows(sql, parameters)?.chunks(PAGE_ROWS).try_for_each(|page| take(page.to_vec()))
+    }
 
     /// Runs the last statements of its transaction, and may commit with them.
     fn conclude(&mut self, statements: &[Runs]) -> Result<Vec<Vec<u64>>> {
@@ -350,6 +371,15 @@ impl Database {
         self.write_rows(durability, |db| db.connection.borrow_mut().conclude(&statements()))
     }
 
+    /// Whether a write that was to be durable [soon](Durability::Soon) can be [made so](Self::sync_all).
+    pub(crate) fn can_sync_later(&self) -> bool {
+        self.0.backend.shows_before_sync()
+    }
+
+    pub(crate) fn sync_all(&self) -> Result<()> {
+        self.sync(self.observed(REVISION))
+    }
+
     /// Looks at all counters, so that caches see what other coordinators have changed.
     pub(crate) fn observe(&self) -> Result<()> {
         self.read_counters().map(|counters| self.saw(counters))
@@ -389,7 +419,7 @@ impl Database {
         };
         // With the turn given up, so that other writes do not wait for the disk too.
         match durability {
-            Durability::Now => self.sync(self.observed(REVISION)),
+            Durability::Now => self.sync_all(),
             Durability::Soon => self.0.backend.sync(durability),
         }
         .map(|()| value)
@@ -416,8 +446,14 @@ impl Database {
         loop {
             self.check_memory()?;
             let transaction = Transaction::new(self.begin(loan.connection.take(), access)?);
+<<<<<<< main
             if !again && access != Access::Serial && IS_IN_A_HURRY.get() {
                 transaction.connection.borrow_mut().hurry();
+||||||| base
+=======
+            if !again && matches!(access, Access::Read | Access::Glance) && HURRIES_READS.get() {
+                transaction.hurry();
+>>>>>>> growth
             }
             let outcome = (self.check_commit_log(&transaction, access))
                 .and_then(|()| body(&transaction))
@@ -445,9 +481,17 @@ impl Transaction {
         Self { connection: RefCell::new(connection), advanced: RefCell::default() }
     }
 
+<<<<<<< main
     /// See [`Connection::run`].
     pub(crate) fn run(&self) -> Option<u64> {
         self.connection.borrow().run()
+||||||| base
+=======
+    /// On an empty SQLite database, in a temporary file that goes with it. It never commits.
+    pub(crate) fn on_scratch_database() -> Result<Self> {
+        let mut handle = sqlite::Handle::open("".as_ref())?;
+        handle.begin(Access::Serial).map(|()| Self::new(Box::new(handle)))
+>>>>>>> growth
     }
 
     /// Returns how many rows it changed.
@@ -461,16 +505,35 @@ impl Transaction {
         sql: &str,
         each: impl IntoIterator<Item = P>,
     ) -> Result<u64> {
+        Ok(self.count_each(sql, each)?.into_iter().sum())
+    }
+
+    /// Like [`Self::execute_each`], but returns how many rows each run changed.
+    pub(crate) fn count_each<P: AsRef<[Value]>>(
+        &self,
+        sql: &str,
+        each: impl IntoIterator<Item = P>,
+    ) -> Result<Vec<u64>> {
         let each: Vec<P> = each.into_iter().collect();
         let each: Vec<&[Value]> = each.iter().map(P::as_ref).collect();
         if each.is_empty() {
-            return Ok(0);
+            return Ok(Vec::new());
         }
-        Ok(self.connection.borrow_mut().execute(sql, &each)?.into_iter().sum())
+        self.connection.borrow_mut().execute(sql, &each)
     }
 
     pub fn rows(&self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>> {
-        self.connection.borrow_mut().rows(sql, parameters)
+        self.connection.borrow_mut().rows(sql, parameters).map(counted)
+    }
+
+    /// Gives the rows to `take` a page at a time, in bounded memory. `take` must not use this transaction.
+    pub(crate) fn pages(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+        mut take: impl FnMut(Vec<Row>) -> Result<()>,
+    ) -> Result<()> {
+        self.connection.borrow_mut().pages(sql, parameters, &mut |page| take(counted(page)))
     }
 
     /// What `read` makes of each row.
@@ -506,6 +569,11 @@ impl Transaction {
         Ok(self.value(sql, &crate::values![counter])?.unwrap_or(0))
     }
 
+    /// For one that must leave time to try another connection, if this one is dead.
+    pub(crate) fn hurry(&self) {
+        self.connection.borrow_mut().hurry()
+    }
+
     /// For one that copies the whole catalog.
     pub(crate) fn take_time(&self) -> Result<()> {
         self.connection.borrow_mut().take_time()
@@ -514,6 +582,16 @@ impl Transaction {
     pub(crate) fn script(&self, sql: &str) -> Result<()> {
         self.connection.borrow_mut().script(sql)
     }
+}
+
+#[cfg(test)]
+thread_local!(pub(crate) static ROWS_READ: std::cell::Cell<usize> = Default::default());
+
+/// Lets tests see how many rows an event costs.
+fn counted(rows: Vec<Row>) -> Vec<Row> {
+    #[cfg(test)]
+    ROWS_READ.set(ROWS_READ.get() + rows.len());
+    rows
 }
 
 /// Lets `wait` wait for `total` in short turns. A turn counts as no longer than it was meant to be,

@@ -133,7 +133,9 @@ impl QueryIds {
 ///
 /// It may go back to the same moment more than once, so the ids catch up with the clock.
 pub(crate) fn forget_running_queries(db: &Transaction) -> Result<()> {
-    db.execute("DELETE FROM journals", &[])?;
+    for table in ["journals", "listings", "listing_uses"] {
+        db.execute(&format!("DELETE FROM {table}"), &[])?;
+    }
     let behind = ids_behind_the_clock(db)?;
     db.advance(QUERY_IDS, if behind > 0 { behind } else { IDS_SKIPPED_AT_A_FAILOVER }).map(drop)
 }

@@ -5,19 +5,28 @@
 //! operating system's hands before it is confirmed, so it survives the death of the process, and
 //! reaches the disk a moment later. No crash of either kind makes a query id come round again.
 
+mod audit;
 mod backup;
 mod cached;
 mod column_types;
 mod contents;
 mod counts;
 mod database;
+mod directory;
 pub mod encoding;
+<<<<<<< main
 mod giving_up;
+||||||| base
+=======
+mod gateway_sessions;
+mod grouping;
+>>>>>>> growth
 mod history;
 mod home;
 mod journals;
 mod late_commits;
 mod lease;
+mod listings;
 mod manifests;
 mod migrations;
 mod ownership;
@@ -26,7 +35,12 @@ mod recorder;
 mod replica_keys;
 mod replica_records;
 mod replica_set;
+<<<<<<< main
 mod reset_at_start;
+||||||| base
+=======
+mod samples;
+>>>>>>> growth
 mod statistics;
 mod tables;
 #[cfg(test)]
@@ -47,30 +61,79 @@ use pivotwell_protocol::{EpochId, Error, Result};
 use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
+pub use audit::{Audit, AuditEntry};
 pub use backup::{back_up, restore};
+<<<<<<< main
 pub use contents::{Contents, Written, check_name_length, conflict, is_conflict, keys_conflict};
+||||||| base
+pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
+=======
+pub use column_types::is_equal_as_stored;
+pub use contents::{
+    Contents, Refill, Written, conflict, is_conflict, keys_conflict, not_gathered, row_conflict,
+    rows_sorted,
+};
+>>>>>>> growth
 pub use counts::{Count, Health};
 pub use database::address::has_password;
+<<<<<<< main
 pub use database::{PATIENCE, Period, hurry_this_thread, missing_commit, unproven};
+||||||| base
+pub use database::{PATIENCE, Period, unproven};
+=======
+pub use database::{PATIENCE, Period, hurry_reads_of_this_thread, unproven};
+>>>>>>> growth
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
+pub use directory::{
+    Acl, Actor, Directory, DirectoryChange, DirectoryUpdate, Grant, GrantAction, GrantChange,
+    Index, MapUpdate, Need, Object, Principal, Privilege, QualifiedName, RelationEntry, RelationId,
+    RelationKind, RoleId, SchemaEntry, SchemaId, TEMPORARY_ALIAS, ViewLinks, WrittenName,
+    is_temporary,
+};
+pub use gateway_sessions::{CommitStatus, SessionCommit, SessionTerm};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
 };
 pub use home::Doubt;
 pub use manifests::{
+<<<<<<< main
     AsOf, Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
     Rounding, SignOfLife, disks_changed, is_uncommitted,
+||||||| base
+    Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
+    Rounding, SignOfLife, disks_changed, is_uncommitted,
+=======
+    Change, Checked, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout, LocatedRows,
+    Manifest, ManifestStore, Manifests, Relisting, Rounding, SignOfLife, disks_changed,
+    is_uncommitted,
+>>>>>>> growth
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use passes::{RecordedPasses, shared_session};
 pub use recorder::QueryChange;
+<<<<<<< main
 pub use replica_records::{ReplicaContents, ReplicaRecord};
+||||||| base
+pub use replica_records::ReplicaRecord;
+=======
+pub use replica_records::{RecordBytes, ReplicaRecord};
+>>>>>>> growth
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
+<<<<<<< main
 pub use uncommitted::{Commit, KeysInDoubt, QueryReads, Reading, Removal, Scope};
 pub use users::{Author, PUBLIC, Readable, User, UserChange, UserOptions, Users};
 pub use views::{Reads, View, Views};
+||||||| base
+pub use uncommitted::{Commit, Scope};
+pub use users::{PUBLIC, Readable, User, UserChange, UserOptions, Users};
+pub use views::{Reads, View, Views};
+=======
+pub use uncommitted::{Commit, Scope};
+pub use users::{PUBLIC, User, UserChange, UserOptions, Users};
+pub use views::{FullNames, Reads, View, Views};
+>>>>>>> growth
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
 ///
@@ -81,10 +144,12 @@ pub struct Catalog(Arc<Shared>, Option<Arc<Mutex<uncommitted::Uncommitted>>>);
 struct Shared {
     database: Database,
     tables: tables::Registry,
-    manifests: manifests::Mirror,
+    manifests: ManifestStore,
+    inserts: grouping::Grouping<uncommitted::WaitingCommit>,
     commit_ids: Mutex<manifests::CommitIds>,
     views: Cached<Views>,
-    users: Cached<Users>,
+    directory: Cached<Directory>,
+    unsaved_logins: Mutex<Vec<AuditEntry>>,
     replica_set: Cached<RecordedSet>,
     query_ids: Mutex<history::QueryIds>,
     recorder: recorder::Recorder,
@@ -103,12 +168,14 @@ impl Catalog {
         let query_ids = Mutex::new(history::QueryIds::reserve(&database)?);
         let (recorder, member) = (recorder::Recorder::start(database.clone())?, OnceLock::new());
         let shared = Arc::new(Shared {
+            manifests: ManifestStore::new(database.clone()),
             database,
             tables,
-            manifests: Default::default(),
+            inserts: Default::default(),
             commit_ids: Mutex::default(),
             views: views::cache(),
-            users: Users::cache(),
+            directory: directory::store::cache(),
+            unsaved_logins: Mutex::default(),
             replica_set: replica_set::cache(),
             query_ids,
             recorder,

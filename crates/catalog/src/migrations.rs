@@ -3,18 +3,36 @@
 //! A database remembers the names of those that it has had, and gets the rest in one transaction,
 //! so coordinators may start at once. A script that has been released never changes.
 
+mod file_records;
+
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use crate::{Database, Durability, LEASE, values};
+use crate::{Database, Durability, LEASE, Transaction, values};
+
+struct Migration {
+    name: &'static str,
+    script: &'static str,
+    /// Runs after the script, for what SQL cannot convert. It must be deterministic, since a catalog, its
+    /// backups and its replicas are each converted by themselves. It must take no commit id, since the
+    /// catalog may be stale.
+    convert: fn(&Transaction) -> Result<()>,
+}
 
 macro_rules! migration {
     ($name:literal) => {
-        ($name, include_str!(concat!("migrations/", $name, ".sql")))
+        migration!($name, |_| Ok(()))
+    };
+    ($name:literal, $convert:expr) => {
+        Migration {
+            name: $name,
+            script: include_str!(concat!("migrations/", $name, ".sql")),
+            convert: $convert,
+        }
     };
 }
 
 #[rustfmt::skip]
-const MIGRATIONS: &[(&str, &str)] = &[
+const MIGRATIONS: &[Migration] = &[
     migration!("counters-and-leases"),
     migration!("tables"),
     migration!("history"),
@@ -39,10 +57,21 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("commit-ids"),
     migration!("catalog-replicas"),
     migration!("first-catalog-replicas"),
+<<<<<<< main
     migration!("unsettled"),
     migration!("given-up-commits"),
     migration!("keyless-backups"),
     migration!("former-workers"),
+||||||| base
+=======
+    migration!("directory", crate::directory::store::convert),
+    migration!("grants-in-directory"),
+    migration!("file-records", file_records::convert),
+    migration!("listings"),
+    migration!("table-samples", crate::samples::convert),
+    migration!("deletions"),
+    migration!("gateway-sessions"),
+>>>>>>> growth
 ];
 
 /// Rises with every change of the layout.
@@ -50,13 +79,32 @@ pub(crate) const LAYOUT: u64 = MIGRATIONS.len() as u64;
 
 /// The tables that a backup copies, in the order in which the scripts make them. The log of commits
 /// is left out, since it describes one database.
-pub(crate) fn tables() -> impl Iterator<Item = &'static str> {
-    let lines = MIGRATIONS.iter().flat_map(|(_, script)| script.lines());
-    let named = |verb: &'static str| {
-        lines.clone().filter_map(move |line| line.strip_prefix(verb)?.split([' ', '(', ';']).next())
-    };
-    let left_out = Vec::from_iter(named("DROP TABLE ").chain(["commits"]));
-    named("CREATE TABLE ").filter(move |table| !left_out.contains(table))
+pub(crate) fn tables() -> Vec<&'static str> {
+    let mut tables = Vec::new();
+    for line in MIGRATIONS.iter().flat_map(|it| it.script.lines()) {
+        let words = Vec::from_iter(line.split([' ', '(', ';']));
+        match words[..] {
+            ["CREATE", "TABLE", name, ..] => tables.push(name),
+            ["DROP", "TABLE", name, ..] => tables.retain(|it| *it != name),
+            ["ALTER", "TABLE", name, "RENAME", "TO", new_name, ..] => {
+                tables.iter_mut().filter(|it| **it == name).for_each(|it| *it = new_name);
+            }
+            _ => {}
+        }
+    }
+    tables.retain(|it| *it != "commits");
+    tables
+}
+
+/// Takes a scratch database from one [`LAYOUT`] to a later one.
+pub(crate) fn advance(db: &Transaction, layouts: std::ops::Range<u64>) -> Result<()> {
+    MIGRATIONS[layouts.start as usize..layouts.end as usize].iter().try_for_each(|it| it.run(db))
+}
+
+impl Migration {
+    fn run(&self, db: &Transaction) -> Result<()> {
+        db.script(self.script).and_then(|()| (self.convert)(db))
+    }
 }
 
 /// Fails if the layout would change under a coordinator that runs. The lease of one that was just
@@ -78,7 +126,7 @@ fn apply_unless_used(database: &Database, since: i64) -> Result<Option<i64>> {
     database.write(Durability::Now, |db| {
         db.script("CREATE TABLE IF NOT EXISTS migrations (name TEXT PRIMARY KEY)")?;
         let applied: Vec<String> = db.map("SELECT name FROM migrations", &[], |row| row.get(0))?;
-        if applied.iter().any(|name| MIGRATIONS.iter().all(|(known, _)| known != name)) {
+        if applied.iter().any(|name| MIGRATIONS.iter().all(|known| known.name != name)) {
             let message = format!("the catalog {} is from a newer Pivotwell", database.place());
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
                 .with_hint("Start the version that last used it, or a later one."));
@@ -93,10 +141,27 @@ fn apply_unless_used(database: &Database, since: i64) -> Result<Option<i64>> {
                 return Ok(Some(renewed_at));
             }
         }
-        for (name, script) in MIGRATIONS.iter().filter(|it| applied.iter().all(|was| was != it.0)) {
-            db.script(script)?;
-            db.execute("INSERT INTO migrations VALUES ($1)", &values![name])?;
+        for migration in MIGRATIONS.iter().filter(|it| applied.iter().all(|was| was != it.name)) {
+            db.take_time()?;
+            migration.run(db)?;
+            db.execute("INSERT INTO migrations VALUES ($1)", &values![migration.name])?;
         }
         Ok(None)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn a_backup_copies_every_table_that_the_migrations_leave() {
+        let db = Transaction::on_scratch_database().unwrap();
+        advance(&db, 0..LAYOUT).unwrap();
+        let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name <> 'commits'";
+        let made: Vec<String> = db.map(sql, &[], |row| row.get(0)).unwrap();
+        itertools::assert_equal(made.into_iter().sorted(), tables().into_iter().sorted());
+    }
 }

@@ -5,7 +5,12 @@
 //! - Each is fenced. Unless the query's row still has the owner's epoch, nothing of it is written.
 //! - While the database is away they wait, and are tried again. That is safe even after a commit
 //!   whose outcome is unknown, because a change that is made twice changes nothing.
+<<<<<<< main
 //! - The first try may still arrive after later changes, and must not undo an outcome that they gave.
+||||||| base
+=======
+//! - A second thread waits for SQLite's disk, so that no query's beginning waits for another's end.
+>>>>>>> growth
 
 mod reopening;
 pub(crate) mod unsettled;
@@ -79,13 +84,22 @@ struct Writer {
     broken: HashSet<Term>,
     reads: Reads,
     denials: Denials,
+<<<<<<< main
     /// Refused changes without which a row would go on lying about its effect. They fit in any order.
     owed: VecDeque<Pending>,
+||||||| base
+=======
+    answers: mpsc::Sender<Vec<Answer>>,
+>>>>>>> growth
 }
+
+/// A change that has been written or refused.
+type Answer = (Pending, Result<()>);
 
 impl Recorder {
     pub fn start(database: Database) -> Result<Self> {
         let (sender, pending) = mpsc::channel();
+<<<<<<< main
         let (denials, reads) = (Denials::default(), Reads::default());
         let mut writer = Writer {
             database,
@@ -94,6 +108,17 @@ impl Recorder {
             reads: reads.clone(),
             denials: denials.clone(),
         };
+||||||| base
+        let denials = Denials::default();
+        let mut writer = Writer { database, broken: HashSet::new(), denials: denials.clone() };
+=======
+        let denials = Denials::default();
+        let ((answers, written), disk) = (mpsc::channel(), database.clone());
+        let syncing = std::thread::Builder::new().name("recorder-sync".into());
+        syncing.spawn(move || answer_when_durable(&disk, &written)).map_err(Error::internal)?;
+        let mut writer =
+            Writer { database, broken: HashSet::new(), denials: denials.clone(), answers };
+>>>>>>> growth
         let write = move || {
             let mut tried_at = Instant::now();
             loop {
@@ -147,11 +172,33 @@ impl Writer {
         let after_gap = |it: &mut Pending| {
             matches!(it.change, QueryChange::Save(_)) && self.broken.contains(&it.term)
         };
-        for refused in batch.extract_if(.., after_gap) {
-            (refused.done)(Err(Error::internal("an earlier part of the query's record was lost")));
-        }
+        let gap = || Err(Error::internal("an earlier part of the query's record was lost"));
+        self.answer(batch.extract_if(.., after_gap).map(|refused| (refused, gap())));
         match self.commit(&batch) {
+<<<<<<< main
             Ok(fenced) => self.answer(batch, &fenced),
+||||||| base
+            Ok(fenced) => batch.into_iter().enumerate().for_each(|(place, pending)| {
+                if matches!(pending.change, QueryChange::End { .. }) {
+                    self.broken.remove(&pending.term);
+                }
+                (pending.done)(if fenced.contains(&place) {
+                    Err(Error::taken_over())
+                } else {
+                    Ok(())
+                });
+            }),
+=======
+            Ok(fenced) => {
+                for ended in batch.iter().filter(|it| matches!(it.change, QueryChange::End { .. }))
+                {
+                    self.broken.remove(&ended.term);
+                }
+                let outcome =
+                    |at| if fenced.contains(&at) { Err(Error::taken_over()) } else { Ok(()) };
+                self.answer(batch.into_iter().zip((0..).map(outcome)));
+            }
+>>>>>>> growth
             // The fault may be one change's, and must not fail the others' queries.
             Err(_) if batch.len() > 1 => batch.into_iter().for_each(|one| self.write(vec![one])),
             Err(error) => batch.into_iter().for_each(|pending| {
@@ -159,11 +206,18 @@ impl Writer {
                 if matches!(pending.change, QueryChange::Save(_)) {
                     self.broken.insert(pending.term);
                 }
+<<<<<<< main
                 self.tell(pending, Err(error.clone()));
+||||||| base
+                (pending.done)(Err(error.clone()));
+=======
+                self.answer([(pending, Err(error.clone()))]);
+>>>>>>> growth
             }),
         }
     }
 
+<<<<<<< main
     fn answer(&mut self, batch: Vec<Pending>, fenced: &HashSet<usize>) {
         let mut again = Vec::new();
         for (place, pending) in batch.into_iter().enumerate() {
@@ -200,6 +254,18 @@ impl Writer {
             self.owed.push_back(Pending { term, change, at, done: Box::new(drop) });
         }
         done(outcome);
+||||||| base
+=======
+    /// A beginning is answered at once. All else keeps its order, in which a query's saves are counted.
+    fn answer(&self, answers: impl IntoIterator<Item = Answer>) {
+        let (begun, others): (Vec<_>, Vec<_>) =
+            answers.into_iter().partition(|it| matches!(it.0.change, QueryChange::Begin { .. }));
+        begun.into_iter().for_each(|(pending, outcome)| (pending.done)(outcome));
+        if !others.is_empty() {
+            // That thread ends only when this sender is dropped.
+            let _ = self.answers.send(others);
+        }
+>>>>>>> growth
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
@@ -214,6 +280,7 @@ impl Writer {
                 .chain(unsettled::statements(batch))
                 .collect()
         };
+<<<<<<< main
         // No work is done under a plan version that a loss of power could take out of the log,
         // and no client gets rows or an end that it could take out of the history.
         let is_acted_on = |it: &Pending| match &it.change {
@@ -225,12 +292,48 @@ impl Writer {
         };
         let durability =
             if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
+||||||| base
+        // No work is done under a plan version that a loss of power could take out of the log,
+        // and no client hears of an end that it could take out of the history.
+        let is_acted_on = |it: &Pending| match &it.change {
+            QueryChange::Save(save) => !save.pivots.is_empty(),
+            QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
+            QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+        };
+        let durability =
+            if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
+=======
+        let syncs = !self.database.can_sync_later() && batch.iter().any(must_be_durable);
+        let durability = if syncs { Durability::Now } else { Durability::Soon };
+>>>>>>> growth
         loop {
             match self.database.write_at_once(durability, statements) {
                 Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
                 outcome => return outcome.map(|changed| fenced(batch, &changed)),
             }
         }
+    }
+}
+
+/// No work is done under a plan version that a loss of power could take out of the log, and no client
+/// hears of an end that it could take out of the history.
+fn must_be_durable(pending: &Pending) -> bool {
+    match &pending.change {
+        QueryChange::Save(save) => !save.pivots.is_empty(),
+        QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
+        QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+    }
+}
+
+/// One sync serves all that has been written while the last one ran.
+fn answer_when_durable(database: &Database, written: &mpsc::Receiver<Vec<Answer>>) {
+    while let Ok(mut answers) = written.recv() {
+        answers.extend(written.try_iter().flatten());
+        let needs_sync = answers.iter().any(|(pending, _)| must_be_durable(pending));
+        while needs_sync && database.sync_all().is_err() {
+            std::thread::sleep(TIME_BETWEEN_TRIES);
+        }
+        answers.into_iter().for_each(|(pending, outcome)| (pending.done)(outcome));
     }
 }
 

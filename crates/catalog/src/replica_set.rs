@@ -96,10 +96,7 @@ pub(crate) fn save(db: &Transaction, set: &ReplicaSet, present: &[Arc<Holder>]) 
     db.advance(VERSION, 1).map(drop)
 }
 
-/// For a recovery that has replaced the rows. A replica that an earlier version made has none.
-pub(crate) fn note_recovery(db: &Transaction, had_rows: bool) -> Result<()> {
-    if !had_rows {
-        db.script(include_str!("migrations/first-catalog-replicas.sql"))?;
-    }
+/// For a recovery that has replaced the rows.
+pub(crate) fn note_recovery(db: &Transaction) -> Result<()> {
     db.advance(VERSION, 1).map(drop)
 }

@@ -85,6 +85,7 @@ impl Statistics {
     }
 }
 
+<<<<<<< main
 /// Of encoded statistics. The sample is by far their largest part. Nothing is left of damaged ones.
 pub(crate) fn without_sample(encoded: &[u8]) -> Result<Vec<u8>, Error> {
     // It is also their last.
@@ -92,6 +93,20 @@ pub(crate) fn without_sample(encoded: &[u8]) -> Result<Vec<u8>, Error> {
         return Ok(Vec::new());
     };
     postcard::to_stdvec(&Stored { rows, bytes, columns, sample: None }).map_err(Error::internal)
+||||||| base
+/// Of encoded statistics. The sample is by far their largest part.
+pub(crate) fn without_sample(encoded: &[u8]) -> Result<Vec<u8>, Error> {
+    // It is also their last.
+    let ((rows, bytes, columns), _) =
+        postcard::take_from_bytes(encoded).map_err(Error::internal)?;
+    postcard::to_stdvec(&Stored { rows, bytes, columns, sample: None }).map_err(Error::internal)
+=======
+/// Encoded statistics without their sample, and that sample.
+pub(crate) fn split_off_sample(encoded: &[u8]) -> Result<(Vec<u8>, Option<Vec<u8>>), Error> {
+    let mut stored: Stored = postcard::from_bytes(encoded).map_err(Error::internal)?;
+    let sample = stored.sample.take();
+    Ok((postcard::to_stdvec(&stored).map_err(Error::internal)?, sample))
+>>>>>>> growth
 }
 
 fn encode_range((min, max): (ScalarValue, ScalarValue)) -> Result<Vec<u8>, CodecError> {

@@ -3,7 +3,7 @@
 //! Lookups are answered from memory and never wait for the database. A change is made there first,
 //! and then read back like any other coordinator's, so the registry shows only what has committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -15,9 +15,20 @@ use serde::{Deserialize, Serialize};
 use crate::contents::Edit;
 use crate::database::repeated;
 use crate::manifests::{REVISION, mark_dropped};
+<<<<<<< main
 use crate::statistics::decode_schema;
 use crate::unreadable::{encode_checked, stand_in};
 use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, column_types, values};
+||||||| base
+use crate::statistics::{decode_schema, encode_schema};
+use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, column_types, values};
+=======
+use crate::statistics::{decode_schema, encode_schema};
+use crate::{
+    Catalog, Database, Durability, QualifiedName, Row, Statistics, Transaction, column_types,
+    samples, values,
+};
+>>>>>>> growth
 
 /// The counter that every change to a table advances. It also gives out their ids.
 const VERSION: &str = "tables";
@@ -25,6 +36,7 @@ const VERSION: &str = "tables";
 /// What creating a table fixes for good.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableDefinition {
+    /// The text of its [`QualifiedName`]. A rename changes it.
     pub name: String,
     /// A folder or a file. A stored table has none.
     pub location: String,
@@ -59,6 +71,15 @@ impl TableDefinition {
         Self { name, location: String::new(), schema, declared: false, format: Format::default() }
     }
 
+    pub fn full_name(&self) -> QualifiedName {
+        QualifiedName::from_text(&self.name)
+    }
+
+    /// Its name for generated SQL.
+    pub fn sql_name(&self) -> String {
+        self.full_name().to_sql()
+    }
+
     pub fn is_stored(&self) -> bool {
         self.location.is_empty()
     }
@@ -84,17 +105,17 @@ impl Registry {
         Ok(())
     }
 
-    /// The counter and the tables, as `db` has them. It reads only those that have changed, since
-    /// samples are large.
+    /// The counter and the tables, as `db` has them. It reads only those that have changed.
     pub fn within(&self, db: &Transaction) -> Result<(u64, Arc<ByName>)> {
         let ((shown, mut tables), version) = (self.shown.read().clone(), db.counter(VERSION)?);
         if version != shown {
             let same = "SELECT id FROM tables WHERE version <= $1 ORDER BY id";
             let ids: Vec<i64> = db.map(same, &values![shown], |it| it.get(0))?;
-            let changed = select(db, "version > $1", &values![shown])?.into_iter();
+            let mut changed = select(db, "version > $1", &values![shown])?;
+            samples::load(db, &mut changed, shown, &by_id(&tables))?;
             let tables = Arc::make_mut(&mut tables);
             tables.retain(|_, table| ids.binary_search(&table.id).is_ok());
-            tables.extend(changed.map(|it| (it.definition.name.clone(), Arc::new(it))));
+            tables.extend(changed.into_iter().map(|it| (it.definition.name.clone(), Arc::new(it))));
         }
         Ok((version, tables))
     }
@@ -202,35 +223,63 @@ impl Catalog {
     }
 }
 
+fn by_id(tables: &ByName) -> HashMap<i64, &Table> {
+    tables.values().map(|table| (table.id, &**table)).collect()
+}
+
 /// Turns the rows of the tables `before` into those of the tables `after`.
 pub(crate) fn save(db: &Transaction, before: &Arc<ByName>, after: &Arc<ByName>) -> Result<()> {
     if Arc::ptr_eq(before, after) {
         return Ok(());
     }
     let version = db.advance(VERSION, 1)?;
-    let is_gone =
-        |it: &&Arc<Table>| after.get(&it.definition.name).is_none_or(|now| now.id != it.id);
-    let gone = before.values().filter(is_gone).map(|table| values![table.id]);
+    let names = BTreeMap::from_iter(after.iter().map(|(name, table)| (table.id, name)));
+    let gone = before.values().filter(|it| !names.contains_key(&it.id)).map(|it| values![it.id]);
     if db.execute_each("DELETE FROM tables WHERE id = $1", gone)? > 0 {
-        db.execute("DELETE FROM table_counts WHERE table_id NOT IN (SELECT id FROM tables)", &[])?;
+        for table in ["table_counts", "table_samples"] {
+            let sql = format!("DELETE FROM {table} WHERE table_id NOT IN (SELECT id FROM tables)");
+            db.execute(&sql, &[])?;
+        }
         // So a query that finds all its tables in the manifests has them as of one moment.
         mark_dropped(db, db.advance(REVISION, 1)?)?;
     }
+    // Tables may swap names, which are unique. So each first gets one that no table can have.
+    let renamed =
+        before.iter().filter(|(name, it)| names.get(&it.id).is_some_and(|now| now != name));
+    let renamed = renamed.map(|(_, table)| values![format!("..{}", table.id), table.id]);
+    db.execute_each("UPDATE tables SET name = $1 WHERE id = $2", renamed)?;
     let is_changed =
         |it: &&Arc<Table>| before.get(&it.definition.name).is_none_or(|was| !Arc::ptr_eq(was, it));
+    let earlier = by_id(before);
     let rows = after.values().filter(is_changed).map(|table| {
         let TableDefinition { name, location, schema, declared, format } = &table.definition;
         let format = postcard::to_stdvec(format).map_err(Error::internal)?;
+<<<<<<< main
         let statistics = table.statistics.encode().map_err(Error::internal)?;
         let (id, schema, analyzed_at) =
             (table.id, encode_checked(name, schema)?, table.analyzed_at);
+||||||| base
+        let statistics = table.statistics.encode().map_err(Error::internal)?;
+        let (id, schema, analyzed_at) = (table.id, encode_schema(schema)?, table.analyzed_at);
+=======
+        samples::save(db, earlier.get(&table.id).copied(), table, version)?;
+        let statistics = Statistics { sample: None, ..table.statistics.clone() };
+        let statistics = statistics.encode().map_err(Error::internal)?;
+        let (id, schema, analyzed_at) = (table.id, encode_schema(schema)?, table.analyzed_at);
+>>>>>>> growth
         Ok(values![id, version, name, location, schema, declared, statistics, analyzed_at, format])
     });
     let sql = "INSERT INTO tables
             (id, version, name, location, schema, declared, statistics, analyzed_at, format)
         VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
         ON CONFLICT (id) DO UPDATE
+<<<<<<< main
         SET version = $2, schema = $5, statistics = $7, analyzed_at = $8, format = $9";
+||||||| base
+        ON CONFLICT (id) DO UPDATE SET version = $2, schema = $5, statistics = $7, analyzed_at = $8";
+=======
+        SET version = $2, name = $3, schema = $5, statistics = $7, analyzed_at = $8";
+>>>>>>> growth
     db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
 }
 
@@ -251,7 +300,7 @@ pub(crate) fn undefined(name: &str) -> Error {
 
 fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Result<Vec<Table>> {
     let columns = "id, name, location, schema, declared, statistics, analyzed_at, format";
-    let layout = "(SELECT rules FROM stored_tables WHERE stored_tables.id = tables.id)";
+    let layout = "(SELECT layout FROM stored_tables WHERE stored_tables.id = tables.id)";
     db.map(
         &format!("SELECT {columns}, {layout} FROM tables WHERE {condition}"),
         parameters,
@@ -280,8 +329,16 @@ fn read_columns_and_format(row: &Row, is_stored: bool) -> Result<(SchemaRef, For
     // An older row ends before the fields that were added since, and zeros decode as their defaults.
     let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 8]].concat());
     let format = padded.map(|bytes| postcard::from_bytes(&bytes));
+<<<<<<< main
     let schema = decode_schema(&row.get::<Vec<u8>>(3)?)?;
     let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::manifests::read_layout(0, &it));
+||||||| base
+    let (location, schema) = (row.get::<String>(2)?, decode_schema(&row.get::<Vec<u8>>(3)?)?);
+    let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::manifests::read_layout(0, &it));
+=======
+    let (location, schema) = (row.get::<String>(2)?, decode_schema(&row.get::<Vec<u8>>(3)?)?);
+    let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::Layout::decode(0, &it));
+>>>>>>> growth
     let layout = layout.transpose().map_err(Error::internal)?.unwrap_or_default();
     Ok((
         column_types::upgraded(schema, is_stored.then_some(&layout.constraints)),
@@ -339,6 +396,29 @@ mod tests {
         assert_eq!(after, before);
         assert_eq!(after[0].statistics, statistics);
         assert!(after[0].analyzed_at.is_some());
+    }
+
+    #[test]
+    fn a_sample_is_saved_only_when_it_changes() {
+        crate::testing::on_each_backend(|location| {
+            let [catalog, other] = [location; 2].map(|it| Catalog::open(it).unwrap());
+            let depots = create(&catalog, "depots", false).unwrap();
+            let version =
+                |db: &Transaction| db.value::<u64>("SELECT version FROM table_samples", &[]);
+            for sample in [Some(sample()), Some(sample().slice(0, 1)), None] {
+                let analyzed = Statistics { sample: sample.clone(), ..Statistics::default() };
+                catalog.record_analysis(&depots, analyzed).unwrap();
+                let saved = other.refresh().and_then(|()| catalog.database().read(version));
+                let grow = |old: &Statistics| {
+                    let sample = old.sample.as_ref().map(|it| it.slice(0, it.num_rows()));
+                    Statistics { rows: Rows(7), sample, ..old.clone() }
+                };
+                catalog.revise_statistics(&depots, grow).and_then(|()| other.refresh()).unwrap();
+                assert_eq!(catalog.database().read(version), saved);
+                let seen = &other.table("depots").unwrap().statistics;
+                assert_eq!((seen.rows, &seen.sample), (Rows(7), &sample));
+            }
+        });
     }
 
     #[test]

@@ -1,7 +1,7 @@
-//! Users, and what they may read.
+//! Users and groups, with their passwords and settings. Their rights are in the [directory](crate::Directory).
 //!
 //! From the first user on there is always an administrator who can log in. No password is stored,
-//! only what checks one. An id is never used again, and a grant goes with its user or its table.
+//! only what checks one. An id is never used again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
@@ -11,9 +11,10 @@ use pivotwell_protocol::{Credential, Error, Identity, Result, SqlState};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::contents::Edit;
-use crate::{Cached, Catalog, Transaction, values};
+use crate::{Catalog, Transaction, values};
 
-const VERSION: &str = "users";
+/// The counter of the users and of the directory.
+pub(crate) const VERSION: &str = "users";
 /// Stands for every user in a grant.
 pub const PUBLIC: &str = "public";
 const PUBLIC_ID: i64 = 0;
@@ -31,6 +32,8 @@ pub struct User {
     /// Each ends the sessions from before it, also if a new password follows at once.
     lock_outs: u64,
     pub admin: bool,
+    /// False after `NOLOGIN`, which keeps the password.
+    pub can_log_in: bool,
     /// Every table, also those made later.
     pub reads_all: bool,
     /// Signs their tokens, and changes with their password.
@@ -42,13 +45,13 @@ pub struct User {
 }
 
 /// All users at one moment. Their secrets are not serialized.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Users {
     by_name: BTreeMap<String, User>,
-    grants: BTreeSet<(String, i64)>,
+    names: BTreeMap<i64, String>,
     /// By the user's id, and so with those for all users first.
     settings: BTreeMap<(i64, String), String>,
-    /// Rises with every change.
+    /// Rises with every change, also to names and rights.
     pub version: u64,
     /// From which the salts of users who do not exist are made, alike on every coordinator.
     #[serde(skip)]
@@ -60,12 +63,7 @@ pub struct Users {
 pub struct UserOptions {
     pub verifier: Option<Option<String>>,
     pub admin: Option<bool>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Readable {
-    Relations(Vec<String>),
-    Everything,
+    pub can_log_in: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,13 +86,10 @@ pub enum UserChange {
         name: Option<String>,
         value: Option<String>,
     },
-    Grant {
-        what: Readable,
-        to: Vec<String>,
-    },
-    Revoke {
-        what: Readable,
-        from: Vec<String>,
+    /// Grants or revokes `pg_read_all_data`.
+    ReadAll {
+        users: Vec<String>,
+        is_granted: bool,
     },
     /// Ids sort by age, and those before `oldest_valid` need no longer be kept.
     EndToken {
@@ -178,12 +173,25 @@ impl User {
 }
 
 impl Users {
+<<<<<<< main
     pub(crate) const fn cache() -> Cached<Self> {
         Cached::new(VERSION, Self::load)
     }
 
     pub(crate) fn load(db: &Transaction) -> Result<Self> {
         let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
+||||||| base
+    pub(crate) const fn cache() -> Cached<Self> {
+        Cached::new(VERSION, Self::load)
+    }
+
+    fn load(db: &Transaction) -> Result<Self> {
+        let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
+=======
+    pub(crate) fn load(db: &Transaction) -> Result<Self> {
+        let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens, can_log_in
+                   FROM users";
+>>>>>>> growth
         let users = db.map(all, &[], |row| {
             let (id, name, verifier) = (row.get(0)?, row.get(1)?, row.get(2)?);
             let (admin, reads_all) = (row.get(3)?, row.get(4)?);
@@ -191,18 +199,31 @@ impl Users {
             let count = token_key.split_off(SECRET_BYTES.min(token_key.len()));
             let lock_outs = count.try_into().map_or(0, u64::from_le_bytes);
             let ended_tokens = row.get::<String>(6)?.split_whitespace().map(Into::into).collect();
+<<<<<<< main
             Ok(User { id, name, verifier, lock_outs, admin, reads_all, token_key, ended_tokens })
+||||||| base
+            Ok(User { id, name, verifier, admin, reads_all, token_key, ended_tokens })
+=======
+            Ok(User {
+                id,
+                name,
+                verifier,
+                admin,
+                can_log_in: row.get(7)?,
+                reads_all,
+                token_key,
+                ended_tokens,
+            })
+>>>>>>> growth
         })?;
-        let all = "SELECT relation, user_id FROM grants";
-        let grants = db.map(all, &[], |row| Ok((row.get(0)?, row.get(1)?)))?;
         let decoy_key = db.value("SELECT value FROM secrets WHERE name = 'decoy'", &[])?;
         let all = "SELECT user_id, name, value FROM user_settings";
         let settings = db.map(all, &[], |row| Ok(((row.get(0)?, row.get(1)?), row.get(2)?)))?;
         Ok(Self {
             settings: settings.into_iter().collect(),
             version: db.counter(VERSION)?,
+            names: users.iter().map(|user| (user.id, user.name.clone())).collect(),
             by_name: users.into_iter().map(|user| (user.name.clone(), user)).collect(),
-            grants: grants.into_iter().collect(),
             decoy_key: decoy_key.unwrap_or_default(),
         })
     }
@@ -219,18 +240,16 @@ impl Users {
         self.by_name.values()
     }
 
-    /// Each relation with the name of a user who was granted it, or with [`PUBLIC`].
-    pub fn grants(&self) -> Vec<(&str, &str)> {
-        let names: BTreeMap<_, _> = self.all().map(|user| (user.id, &*user.name)).collect();
-        let name = |id| names.get(id).copied().unwrap_or(PUBLIC);
-        self.grants.iter().map(|(relation, id)| (&**relation, name(id))).collect()
+    pub fn by_id(&self, id: i64) -> Option<&User> {
+        self.named(self.names.get(&id)?)
     }
 
     /// Each with its user, its name and its value. Those for all users have none, and come first.
     pub fn settings(&self) -> Vec<(Option<&str>, &str, &str)> {
-        let names: BTreeMap<_, _> = self.all().map(|user| (user.id, &*user.name)).collect();
         let settings = self.settings.iter();
-        settings.map(|((id, name), value)| (names.get(id).copied(), &**name, &**value)).collect()
+        settings
+            .map(|((id, name), value)| (self.names.get(id).map(String::as_str), &**name, &**value))
+            .collect()
     }
 
     /// Someone who logged in earlier, with the rights that they have now.
@@ -246,26 +265,12 @@ impl Users {
         let message = format!("user \"{}\" has been {fate}", earlier.name);
         Err(Error::new(SqlState::INVALID_AUTHORIZATION, message))
     }
-
-    pub fn may_read(&self, reader: &Identity, relation: &str) -> bool {
-        let granted = |id| self.grants.contains(&(relation.to_owned(), id));
-        let user = self.named(&reader.name).filter(|user| Some(user.id) == reader.account);
-        reader.admin || user.is_some_and(|it| it.reads_all || granted(it.id) || granted(PUBLIC_ID))
-    }
 }
 
 impl Catalog {
     /// As of the last [`Self::refresh`].
     pub fn users(&self) -> Result<Arc<Users>> {
-        self.uncommitted(|it| it.users.clone())
-            .map_or_else(|| self.0.users.get(self.database()), Ok)
-    }
-
-    /// The names of all that can be granted.
-    pub fn grantable(&self) -> Result<Vec<String>> {
-        self.refresh()?;
-        let contents = self.contents()?;
-        Ok(contents.tables.keys().chain(contents.views.keys()).cloned().collect())
+        self.directory().map(|it| it.users.clone())
     }
 
     pub fn change_users(&self, change: &UserChange) -> Result<()> {
@@ -276,29 +281,26 @@ impl Catalog {
 impl UserChange {
     pub(crate) fn withdraws_access(&self) -> bool {
         match self {
-            Self::Drop { .. } | Self::Revoke { .. } | Self::EndToken { .. } => true,
+            Self::Drop { .. } | Self::EndToken { .. } => true,
+            Self::ReadAll { is_granted, .. } => !is_granted,
             Self::Alter { options, .. } => {
-                options.admin != Some(true) && !matches!(options.verifier, Some(Some(_)))
+                options.admin != Some(true)
+                    && options.can_log_in != Some(true)
+                    && !matches!(options.verifier, Some(Some(_)))
             }
-            Self::Create { .. } | Self::Set { .. } | Self::Grant { .. } => false,
+            Self::Create { .. } | Self::Set { .. } => false,
         }
     }
 
-    pub(crate) fn granted_relations(&self) -> &[String] {
-        match self {
-            Self::Grant { what: Readable::Relations(names), .. } => names,
-            _ => &[],
-        }
+    pub(crate) fn only_sets_password_of(&self, user: &str) -> bool {
+        matches!(self, Self::Alter { name, options } if name == user
+            && matches!(options, UserOptions { verifier: Some(Some(_)), admin: None, can_log_in: None }))
     }
 }
 
 impl Users {
-    /// `exists` knows the names of tables and views. After an error it may have applied a part.
-    pub(crate) fn apply(
-        &mut self,
-        change: &UserChange,
-        exists: impl Fn(&str) -> bool,
-    ) -> Result<()> {
+    /// After an error it may have applied a part.
+    pub(crate) fn apply(&mut self, change: &UserChange) -> Result<()> {
         self.version += 1;
         match change {
             UserChange::Create { name, options } => self.create(name, options)?,
@@ -312,8 +314,11 @@ impl Users {
                     .retain(|it, _| it.0 != id || name.as_ref().is_some_and(|name| *name != it.1));
                 self.settings.extend(name.clone().map(|name| (id, name)).zip(value.clone()));
             }
-            UserChange::Grant { what, to } => self.grant(what, to, true, exists)?,
-            UserChange::Revoke { what, from } => self.grant(what, from, false, exists)?,
+            UserChange::ReadAll { users, is_granted } => {
+                for name in users {
+                    self.existing(name)?.reads_all = *is_granted;
+                }
+            }
             UserChange::EndToken { name, id, oldest_valid } => {
                 self.existing(name)?.end_token(id, oldest_valid)
             }
@@ -321,21 +326,12 @@ impl Users {
         self.keep_an_administrator(change)
     }
 
-    /// Goes with dropping `relation`, so that no later one inherits its readers.
-    pub(crate) fn forget_grants(users: &mut Arc<Self>, relation: &str) {
-        if users.grants.iter().any(|(granted, _)| granted == relation) {
-            let users = Arc::make_mut(users);
-            users.grants.retain(|(granted, _)| granted != relation);
-            users.version += 1;
-        }
-    }
-
     fn existing(&mut self, name: &str) -> Result<&mut User> {
         self.by_name.get_mut(name).ok_or_else(|| undefined(name))
     }
 
     fn create(&mut self, name: &str, options: &UserOptions) -> Result<()> {
-        if name == PUBLIC || name.starts_with("pg_") {
+        if [PUBLIC, "none"].contains(&name) || name.starts_with("pg_") {
             let message = format!("the user name \"{name}\" is reserved");
             return Err(Error::new(SqlState::RESERVED_NAME, message));
         }
@@ -349,10 +345,12 @@ impl Users {
             verifier: None,
             lock_outs: 0,
             admin: false,
+            can_log_in: true,
             reads_all: false,
             token_key: secret(),
             ended_tokens: BTreeSet::new(),
         };
+        self.names.insert(user.id, name.into());
         self.by_name.insert(name.into(), user);
         if self.decoy_key.is_empty() {
             self.decoy_key = secret();
@@ -360,13 +358,18 @@ impl Users {
         self.alter(name, options)
     }
 
-    fn alter(&mut self, name: &str, UserOptions { verifier, admin }: &UserOptions) -> Result<()> {
+    fn alter(&mut self, name: &str, options: &UserOptions) -> Result<()> {
+        let UserOptions { verifier, admin, can_log_in } = options;
         let user = self.existing(name)?;
         if let Some(verifier) = verifier {
             user.verifier = verifier.clone();
             user.lock_outs += u64::from(verifier.is_none());
             user.end_all_tokens();
         }
+        if *can_log_in == Some(false) {
+            user.end_all_tokens();
+        }
+        user.can_log_in = can_log_in.unwrap_or(user.can_log_in);
         user.admin = admin.unwrap_or(user.admin);
         Ok(())
     }
@@ -375,43 +378,16 @@ impl Users {
         let Some(User { id, .. }) = self.by_name.remove(name) else {
             return if if_exists { Ok(()) } else { Err(undefined(name)) };
         };
-        self.grants.retain(|(_, reader)| *reader != id);
+        self.names.remove(&id);
         self.settings.retain(|(user, _), _| *user != id);
-        Ok(())
-    }
-
-    fn grant(
-        &mut self,
-        what: &Readable,
-        users: &[String],
-        given: bool,
-        exists: impl Fn(&str) -> bool,
-    ) -> Result<()> {
-        let Readable::Relations(wanted) = what else {
-            return users
-                .iter()
-                .try_for_each(|it| self.existing(it).map(|it| it.reads_all = given));
-        };
-        if let Some(missing) = wanted.iter().find(|name| !exists(name)) {
-            let message = format!("relation \"{missing}\" does not exist");
-            return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
-        }
-        for name in users {
-            let id = if name == PUBLIC { PUBLIC_ID } else { self.existing(name)?.id };
-            for grant in wanted.iter().map(|relation| (relation.clone(), id)) {
-                if given {
-                    self.grants.insert(grant)
-                } else {
-                    self.grants.remove(&grant)
-                };
-            }
-        }
         Ok(())
     }
 
     fn keep_an_administrator(&self, change: &UserChange) -> Result<()> {
         // The key is made with the first user.
-        if self.decoy_key.is_empty() || self.all().any(|it| it.admin && it.verifier.is_some()) {
+        if self.decoy_key.is_empty()
+            || self.all().any(|it| it.admin && it.can_log_in && it.verifier.is_some())
+        {
             return Ok(());
         }
         let (message, hint) = match change {
@@ -438,19 +414,19 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
     db.execute_each("DELETE FROM users WHERE id = $1", gone.map(|user| values![user.id]))?;
     let new = after.all().filter(|user| before.named(&user.name) != Some(user));
     db.execute_each(
-        "INSERT INTO users VALUES ($1, $2, $3, $4, $5, $6, $7)",
+        "INSERT INTO users VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
         new.map(|it| {
             let ended = Vec::from_iter(it.ended_tokens.iter().cloned()).join(" ");
+<<<<<<< main
             values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.stored_key(), ended]
+||||||| base
+            values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.token_key, ended]
+=======
+            let User { id, name, verifier, admin, can_log_in, reads_all, token_key, .. } = it;
+            values![id, name, verifier, admin, reads_all, token_key, ended, can_log_in]
+>>>>>>> growth
         }),
     )?;
-    for (sql, from, without) in [
-        ("DELETE FROM grants WHERE relation = $1 AND user_id = $2", before, after),
-        ("INSERT INTO grants VALUES ($1, $2)", after, before),
-    ] {
-        let grants = from.grants.difference(&without.grants);
-        db.execute_each(sql, grants.map(|(relation, id)| values![relation, id]))?;
-    }
     for (sql, from, without) in [
         (
             "DELETE FROM user_settings WHERE user_id = $1 AND name = $2 AND value = $3",
@@ -469,11 +445,17 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
     Ok(())
 }
 
+<<<<<<< main
 fn without_its_text<S: Serializer>(secret: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
     secret.as_ref().map(|_| "").serialize(to)
 }
 
 fn undefined(name: &str) -> Error {
+||||||| base
+fn undefined(name: &str) -> Error {
+=======
+pub(crate) fn undefined(name: &str) -> Error {
+>>>>>>> growth
     Error::new(SqlState::UNDEFINED_OBJECT, format!("user \"{name}\" does not exist"))
 }
 
@@ -489,9 +471,20 @@ fn secret() -> Vec<u8> {
 mod tests {
     use super::*;
     use crate::testing::on_each_backend;
+    use crate::{
+        DirectoryChange, GrantAction, GrantChange, Object, Privilege, QualifiedName,
+        TableDefinition,
+    };
+
+    fn bob_reads_scans(catalog: &Catalog) -> bool {
+        let directory = catalog.directory().unwrap();
+        let bob = directory.principal_of(directory.role_id("bob").unwrap());
+        directory.is_open_to(&bob, directory.relation(&QualifiedName::from_text("scans")).unwrap())
+    }
 
     fn create(name: &str, admin: bool) -> UserChange {
-        let options = UserOptions { verifier: Some(Some("v".into())), admin: Some(admin) };
+        let options =
+            UserOptions { verifier: Some(Some("v".into())), admin: Some(admin), can_log_in: None };
         UserChange::Create { name: name.into(), options }
     }
 
@@ -513,19 +506,28 @@ mod tests {
 
             change(create("bob", false)).unwrap();
             let bob = catalog.users().unwrap().named("bob").unwrap().identity();
-            assert!(!catalog.users().unwrap().may_read(&bob, "scans"));
-            let to = vec!["bob".to_owned()];
-            let what = Readable::Relations(vec!["missing".into()]);
-            let missing = change(UserChange::Grant { what, to: to.clone() });
-            assert_eq!(missing, Err(SqlState::UNDEFINED_TABLE));
-            change(UserChange::Grant { what: Readable::Everything, to }).unwrap();
-            assert!(catalog.users().unwrap().may_read(&bob, "scans"));
+            let scans =
+                TableDefinition::stored("scans".into(), arrow::datatypes::Schema::empty().into());
+            catalog.create_table(scans, Default::default(), false).unwrap();
+            assert!(!bob_reads_scans(&catalog));
+            let users = vec!["bob".to_owned()];
+            let grant = GrantChange {
+                action: GrantAction::Grant { with_option: false },
+                privileges: vec![Privilege::Select],
+                on_columns: vec![],
+                grantees: users.clone(),
+            };
+            let missing = Object::Relation(QualifiedName::from_text("missing"));
+            let missing = catalog.change_directory([DirectoryChange::Grant(missing, grant)]);
+            assert_eq!(missing.map_err(|it| it.state), Err(SqlState::UNDEFINED_TABLE));
+            change(UserChange::ReadAll { users, is_granted: true }).unwrap();
+            assert!(bob_reads_scans(&catalog));
 
             change(remove("bob")).unwrap();
             change(create("bob", false)).unwrap();
             let users = catalog.users().unwrap();
             assert!(users.current(&bob).is_err());
-            assert!(!users.may_read(&users.named("bob").unwrap().identity(), "scans"));
+            assert!(!bob_reads_scans(&catalog));
         });
     }
 }

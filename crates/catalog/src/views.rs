@@ -1,23 +1,35 @@
-//! Views. A view is the text of a query, and shares its names with the tables.
+//! The queries of views. Their names and owners are in the [directory](crate::Directory).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::contents::{Contents, Edit, conflict};
+<<<<<<< main
 use crate::statistics::decode_schema;
 use crate::unreadable::{encode_checked, stand_in};
 use crate::{Cached, Catalog, Row, Transaction, values};
+||||||| base
+use crate::statistics::{decode_schema, encode_schema};
+use crate::{Cached, Catalog, Transaction, values};
+=======
+use crate::directory::store;
+use crate::statistics::{decode_schema, encode_schema};
+use crate::{
+    Cached, Catalog, Directory, QualifiedName, RelationKind, Transaction, WrittenName, users,
+    values,
+};
+>>>>>>> growth
 
 const VERSION: &str = "views";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
-    pub name: String,
-    pub owner: String,
+    /// Each definition of a view has another.
+    pub id: String,
     /// The query as it was written.
     pub definition: String,
     /// What stands in the view's place: its definition, held to the columns that it first had.
@@ -27,14 +39,25 @@ pub struct View {
     pub reads: Reads,
 }
 
-/// The relations that a view names, each with the name and the type of every column that it had
+/// The relations that a view names, by their full names then, each with the name and the type of every column that it had
 /// when the view was made. One that is missing here is read with the columns that it has now.
 pub type Reads = BTreeMap<String, Vec<(String, String)>>;
 
+<<<<<<< main
 pub type Views = BTreeMap<String, Arc<View>>;
+||||||| base
+pub type Views = BTreeMap<String, View>;
+=======
+/// What each name in a query means.
+pub type FullNames = BTreeMap<WrittenName, QualifiedName>;
+
+/// By their ids.
+pub type Views = BTreeMap<String, View>;
+>>>>>>> growth
 
 pub(crate) const fn cache() -> Cached<Views> {
     Cached::new(VERSION, |db| {
+<<<<<<< main
         let all = "SELECT name, owner, definition, query, schema, reads FROM views";
         let views = db.map(all, &[], read_view)?;
         Ok(views.into_iter().map(|view| (view.name.clone(), Arc::new(view))).collect())
@@ -55,7 +78,58 @@ fn read_view(row: &Row) -> Result<View> {
         query: row.get(3)?,
         schema,
         reads,
+||||||| base
+        let views = db.map(
+            "SELECT name, owner, definition, query, schema, reads FROM views",
+            &[],
+            |row| {
+                let (name, owner, definition) = (row.get(0)?, row.get(1)?, row.get(2)?);
+                Ok(View {
+                    name,
+                    owner,
+                    definition,
+                    query: row.get(3)?,
+                    schema: decode_schema(&row.get::<Vec<u8>>(4)?)?,
+                    reads: serde_json::from_str(&row.get::<String>(5)?).map_err(Error::internal)?,
+                })
+            },
+        )?;
+        Ok(views.into_iter().map(|view| (view.name.clone(), view)).collect())
+=======
+        let views =
+            db.map("SELECT name, definition, query, schema, reads FROM views", &[], |row| {
+                Ok(View {
+                    id: row.get(0)?,
+                    definition: row.get(1)?,
+                    query: row.get(2)?,
+                    schema: decode_schema(&row.get::<Vec<u8>>(3)?)?,
+                    reads: serde_json::from_str(&row.get::<String>(4)?).map_err(Error::internal)?,
+                })
+            })?;
+        Ok(views.into_iter().map(|view| (view.id.clone(), view)).collect())
+>>>>>>> growth
     })
+}
+
+impl View {
+    pub fn new(definition: String, query: String, schema: SchemaRef, reads: Reads) -> Self {
+        Self { id: format!("{:032x}", rand::random::<u128>()), definition, query, schema, reads }
+    }
+}
+
+impl Directory {
+    /// The [`View::id`] of each view.
+    pub(crate) fn view_bodies(&self) -> impl Iterator<Item = &String> {
+        self.relations().filter_map(|it| match &it.kind {
+            RelationKind::View(links) => Some(&links.body),
+            _ => None,
+        })
+    }
+
+    /// The two are loaded apart, so a commit can come between them.
+    pub fn has_queries_in(&self, views: &Views) -> bool {
+        self.view_bodies().all(|id| views.contains_key(id))
+    }
 }
 
 impl Catalog {
@@ -64,6 +138,7 @@ impl Catalog {
             .map_or_else(|| self.0.views.get(self.database()), Ok)
     }
 
+<<<<<<< main
     /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
     /// told to `replace`.
     pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
@@ -73,6 +148,24 @@ impl Catalog {
         let seen = self.contents().map(|all| {
             Vec::from_iter(view.reads.keys().map(|name| (name.clone(), Relation::of(name, &all))))
         })?;
+||||||| base
+    /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
+    /// told to `replace`.
+    pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
+        let seen = self.contents()?;
+        let read: Vec<_> = view.reads.keys().cloned().collect();
+=======
+    /// Fails if the name is a table's, or a view's that it is not told to `replace`.
+    pub fn create_view(
+        &self,
+        name: QualifiedName,
+        view: View,
+        full_names: FullNames,
+        replace: bool,
+    ) -> Result<()> {
+        let seen = self.contents()?;
+        let read: Vec<_> = view.reads.keys().cloned().collect();
+>>>>>>> growth
         let are_as_seen = move |now: &Contents| {
             let changed = seen.iter().find(|(name, then)| {
                 !then.as_ref().zip(Relation::of(name, now)).is_some_and(|(a, b)| a.reads_like(&b))
@@ -82,36 +175,58 @@ impl Catalog {
         };
         self.edit([
             Edit::Require(Box::new(are_as_seen)),
+<<<<<<< main
             Edit::CreateView { view: Arc::new(view.clone()), replace },
+||||||| base
+            Edit::CreateView { view: view.clone(), replace },
+=======
+            Edit::CreateView { name, view, full_names, replace },
+>>>>>>> growth
         ])
     }
 
-    /// The transaction commits only if `premise` then holds of the views, as its edits so far leave them.
-    pub fn require_of_views(
+    /// For the view of this `name`, which an earlier version made, and whose query has the `named`
+    /// relations. Does nothing if it has changed since it was read.
+    pub fn record_reads(
         &self,
-        premise: impl Fn(&Views) -> Result<()> + Send + Sync + 'static,
+        name: &QualifiedName,
+        before: &View,
+        after: &View,
+        named: &[QualifiedName],
     ) -> Result<()> {
-        self.edit([Edit::Require(Box::new(move |now| premise(&now.views)))])
-    }
-
-    /// For a view that an earlier version made. Does nothing if it has changed since it was read.
-    pub fn record_reads(&self, view: &View, query: &str, reads: &Reads) -> Result<()> {
-        let (before, reads) = (encode_reads(&view.reads)?, encode_reads(reads)?);
+        let (old_reads, reads) = (encode_reads(&before.reads)?, encode_reads(&after.reads)?);
         self.commit_change(|db| {
             let update =
                 "UPDATE views SET reads = $1, query = $5 WHERE name = $2 AND query = $3 AND reads = $4";
-            db.execute(update, &values![reads, view.name, view.query, before, query])?;
-            db.advance(VERSION, 1).map(drop)
+            if db.execute(update, &values![reads, before.id, before.query, old_reads, after.query])? > 0 {
+                let unbound = store::load(db)?;
+                let mut bound = unbound.clone();
+                bound.bind_by_name(unbound.relation(name)?.id, named);
+                store::save_records(db, &unbound, &bound)?;
+            }
+            db.advance(users::VERSION, 1).and(db.advance(VERSION, 1)).map(drop)
         })
     }
 
     /// Drops all of the views or none. A missing one is an error, unless `if_exists`.
+<<<<<<< main
     pub fn drop_views(&self, names: &[String], if_exists: bool) -> Result<()> {
         let names = BTreeSet::from_iter(names).into_iter();
         self.edit(names.map(|name| Edit::DropView { name: name.clone(), if_exists }))
+||||||| base
+    pub fn drop_views(&self, names: &[String], if_exists: bool) -> Result<()> {
+        self.refresh()?;
+        let (names, views) = (BTreeSet::from_iter(names).into_iter(), self.views()?);
+        let names = names.filter(|name| !if_exists || views.contains_key(*name));
+        self.edit(names.map(|name| Edit::DropView { name: name.clone(), if_exists }))
+=======
+    pub fn drop_views(&self, names: &[QualifiedName], if_exists: bool) -> Result<()> {
+        self.edit(names.iter().map(|name| Edit::DropView { name: name.clone(), if_exists }))
+>>>>>>> growth
     }
 }
 
+<<<<<<< main
 /// A table or a view, as far as a view that reads it depends on it.
 struct Relation {
     table: Option<i64>,
@@ -142,6 +257,29 @@ fn leads_to(start: &String, goal: &String, views: &Views) -> bool {
         unread.extend(below.filter(|name| reached.insert(*name)));
     }
     reached.contains(goal)
+||||||| base
+/// Whether `name` is still the same table, or a relation with the same columns.
+fn reads_alike(name: &str, then: &Contents, now: &Contents) -> bool {
+    let id = |all: &Contents| all.tables.get(name).map(|table| table.id);
+    let columns = |all: &Contents| {
+        let of_table = all.tables.get(name).map(|table| &table.definition.schema);
+        let fields = of_table.or(all.views.get(name).map(|view| &view.schema))?.fields().iter();
+        Some(fields.map(|it| (it.name().clone(), it.data_type().clone())).collect::<Vec<_>>())
+    };
+    id(now).is_some_and(|it| Some(it) == id(then))
+        || columns(now).is_some_and(|it| Some(it) == columns(then))
+=======
+/// Whether `name` is still the same table, or a relation with the same columns.
+fn reads_alike(name: &str, then: &Contents, now: &Contents) -> bool {
+    let id = |all: &Contents| all.tables.get(name).map(|table| table.id);
+    let columns = |all: &Contents| {
+        let of_table = all.tables.get(name).map(|table| &table.definition.schema);
+        let fields = of_table.or(all.view(name).map(|view| &view.schema))?.fields().iter();
+        Some(fields.map(|it| (it.name().clone(), it.data_type().clone())).collect::<Vec<_>>())
+    };
+    id(now).is_some_and(|it| Some(it) == id(then))
+        || columns(now).is_some_and(|it| Some(it) == columns(then))
+>>>>>>> growth
 }
 
 /// Turns the rows of the views `before` into those of the views `after`.
@@ -149,6 +287,7 @@ pub(crate) fn save(db: &Transaction, before: &Arc<Views>, after: &Arc<Views>) ->
     if Arc::ptr_eq(before, after) {
         return Ok(());
     }
+<<<<<<< main
     let gone = before.values().filter(|view| after.get(&view.name) != Some(view));
     db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.name]))?;
     for view in after.values().filter(|view| before.get(&view.name) != Some(view)) {
@@ -162,14 +301,26 @@ pub(crate) fn save(db: &Transaction, before: &Arc<Views>, after: &Arc<Views>) ->
             encode_reads(reads)?
         ];
         db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5, $6)", &row)?;
+||||||| base
+    let gone = before.values().filter(|view| after.get(&view.name) != Some(view));
+    db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.name]))?;
+    for view in after.values().filter(|view| before.get(&view.name) != Some(view)) {
+        let View { name, owner, definition, query, schema, reads } = view;
+        let row =
+            values![name, owner, definition, query, encode_schema(schema)?, encode_reads(reads)?];
+        db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5, $6)", &row)?;
+=======
+    let gone = before.values().filter(|view| !after.contains_key(&view.id));
+    db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.id]))?;
+    for view in after.values().filter(|view| !before.contains_key(&view.id)) {
+        let View { id, definition, query, schema, reads } = view;
+        let row = values![id, definition, query, encode_schema(schema)?, encode_reads(reads)?];
+        db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5)", &row)?;
+>>>>>>> growth
     }
     db.advance(VERSION, 1).map(drop)
 }
 
 fn encode_reads(reads: &Reads) -> Result<String> {
     serde_json::to_string(reads).map_err(Error::internal)
-}
-
-pub(crate) fn taken(name: &str) -> Error {
-    Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }

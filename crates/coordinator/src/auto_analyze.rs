@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_dialect::quote_identifier;
+use pivotwell_catalog::QualifiedName;
 use pivotwell_protocol::{Identity, Result};
 use pivotwell_sql::tables::Tables;
 use tokio::sync::Notify;
@@ -48,7 +48,9 @@ pub async fn run(engine: Arc<Engine>, tables: Tables) {
 async fn analyze(engine: &Arc<Engine>, table: &str) -> Result<()> {
     let settings = vec![("application_name".to_owned(), NAME.to_owned())];
     let mut session = Session::new(engine.clone(), Identity::trusted(NAME), settings)?;
-    for statement in session.parse(&format!("ANALYZE {}", quote_identifier(table))).await? {
+    for statement in
+        session.parse(&format!("ANALYZE {}", QualifiedName::from_text(table).to_sql())).await?
+    {
         session.execute(&statement, Vec::new(), true).await?;
     }
     Ok(())

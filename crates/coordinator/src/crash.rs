@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 
 use nix::libc;
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Result};
 
 use crate::session::Engine;
 
@@ -55,10 +55,8 @@ extern "C" fn on_fault(signal: libc::c_int, details: *mut libc::siginfo_t, _: *m
 fn announce(mut alarms: PipeReader, engine: &Weak<Engine>) {
     let mut signal = [0];
     let (Ok(()), Some(engine)) = (alarms.read_exact(&mut signal), engine.upgrade()) else { return };
-    let error = Error::new(SqlState::INTERNAL_ERROR, "the coordinator crashed")
-        .with_detail("This statement may have been the cause, so it is not run again by itself.")
-        .with_hint("This is a bug in Pivotwell. Please report it with the coordinator's log.");
-    engine.peers.adopt_no_more();
+    let error = Error::crashed();
+    engine.peers.note_crash();
     tracing::error!(signal = signal[0], "the coordinator is crashing");
     // What begins in its last second is ended too.
     loop {

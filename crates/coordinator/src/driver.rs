@@ -11,6 +11,8 @@
 
 mod actor;
 mod analysis;
+mod deferred;
+mod dispatch;
 mod eviction;
 mod file_lists;
 mod file_locations;
@@ -41,21 +43,27 @@ use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Schedule
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 use pivotwell_transport::control::{self, Host, WorkerLink};
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::net::TcpListener;
 
 use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
 pub use eviction::{SpoolUse, start_eviction};
+<<<<<<< main
+||||||| base
+pub use eviction::start_eviction;
+=======
+pub use file_locations::FileDirectory;
+>>>>>>> growth
 pub use ordering::Ordering;
-use ordering::allowance;
 use origin::Origin;
 pub use origin::stored_files_of;
 use profile_cache::ProfileCache;
 pub use running::{Receipts, RunningQuery};
 pub use terms::{Owned, Terms};
 
-/// How long a query waits for the catalog to record something, before it fails.
+/// How long a statement waits for the catalog to record something, where it cannot be interrupted.
 pub const TIME_TO_RECORD: Duration = Duration::from_secs(45);
 /// Each coordinator numbers its workers from a base of its own, since journals hold their ids.
 const WORKER_ID_BITS: u32 = 20;
@@ -73,16 +81,25 @@ pub struct Driver {
     pub terms: Arc<Terms>,
     pub file_locations: Arc<file_locations::FileLocations>,
     pub spool: Spool,
+<<<<<<< main
     /// Locked while a query is admitted.
     room_for_file_lists: Arc<Mutex<Bytes>>,
     spool_use_elsewhere: Arc<Mutex<Vec<SpoolUse>>>,
+||||||| base
+=======
+    /// How long a running query waits for the catalog.
+    pub catalog_wait: Duration,
+>>>>>>> growth
     tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
     mailbox: mpsc::Sender<Message>,
     profile_cache: Arc<ProfileCache>,
+    spool_elsewhere: Arc<Mutex<SpoolUse>>,
     /// By kind.
     pub pivots: Labelled,
+    /// The processor time of each step, for which all other queries wait.
+    pub steps: Histogram,
 }
 
 impl Driver {
@@ -91,7 +108,12 @@ impl Driver {
         catalog: Catalog,
         id: u64,
         limits: Limits,
+<<<<<<< main
         room_for_file_lists: Bytes,
+||||||| base
+=======
+        catalog_wait: Duration,
+>>>>>>> growth
         spool_dir: PathBuf,
         tails: Arc<Tails>,
         workers: TcpListener,
@@ -103,14 +125,21 @@ impl Driver {
             terms: Arc::default(),
             file_locations: Arc::default(),
             spool: Spool::new(spool_dir, SPOOL_MEMORY)?,
+<<<<<<< main
             room_for_file_lists: Arc::new(room_for_file_lists.into()),
             spool_use_elsewhere: Arc::default(),
+||||||| base
+=======
+            catalog_wait,
+>>>>>>> growth
             tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
             mailbox,
             profile_cache: Arc::new(ProfileCache::new()),
+            spool_elsewhere: Arc::default(),
             pivots: Labelled::default(),
+            steps: Histogram::new([0.0001, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0]),
         };
         let actor = Actor::new(driver.clone());
         let thread = std::thread::Builder::new().name("scheduler".into()).stack_size(STACK_BYTES);
@@ -146,13 +175,20 @@ impl Driver {
         if outline.is_some() {
             self.catalog.conceal(query)?;
         }
-        let origin =
+        let mut origin =
             Origin { query: lowered.query, settings, capacity, program, outline: outline.clone() };
         let (saved, saving) = mpsc::channel();
+        let mut is_saving = false;
         if owned.recoverable {
+            origin.save_listings(query, &self.catalog)?;
             let journal = Some((0, origin.encode(&lowered.schema)?));
-            let save = QueryChange::Save(Save { journal, ..Save::default() });
-            self.catalog.record(owned.term, save, move |outcome| drop(saved.send(outcome)));
+            let save = Save { journal, ..Save::default() };
+            if let Some(save) = owned.journal.defer(save, &self.catalog, owned.term) {
+                self.catalog.record(owned.term, QueryChange::Save(save), move |outcome| {
+                    drop(saved.send(outcome))
+                });
+                is_saving = true;
+            }
         }
         let ((planner, program), recoverable) = (origin.plan(ordering)?, owned.recoverable);
         let (running, deliveries) = RunningQuery::new(
@@ -166,7 +202,7 @@ impl Driver {
         let event =
             Event::Submitted { query, user, planner: Box::new(planner), program, recoverable };
         self.post(Message::Submit { owned, event, deliveries });
-        if recoverable {
+        if is_saving {
             let saved = patiently(TIME_TO_RECORD, |time| saving.recv_timeout(time).ok());
             saved.ok_or_else(|| self.catalog.away())??;
         }
@@ -184,7 +220,8 @@ impl Driver {
         costs: Costs,
     ) -> Result<RunningQuery> {
         let (origin, saves) = journal.split_first().ok_or_else(|| Error::internal("no journal"))?;
-        let (origin, schema) = Origin::decode(origin)?;
+        let (mut origin, schema) = Origin::decode(origin)?;
+        self.file_locations.attach(&mut origin.query)?;
         let outline = origin.outline.clone();
         let (planner, program) = origin.plan(&Ordering::default())?;
         let replayed = Replayed::new(
@@ -253,10 +290,15 @@ impl Driver {
 
     pub fn explain(&self, query: Query, settings: Settings, ordering: &Ordering) -> Result<String> {
         let capacity = self.capacity();
-        ordering.run(allowance(&query), || Planner::new(query, settings, capacity).explain())
+        ordering.run(|| Planner::new(query, settings, capacity).explain())
     }
 
-    fn capacity(&self) -> Capacity {
+    /// Refuses a query before it is planned, if the scheduler would refuse it afterwards.
+    pub fn check_room_for(&self, user: &str) -> Result<()> {
+        self.scheduler.lock().check_room_for(user)
+    }
+
+    pub(crate) fn capacity(&self) -> Capacity {
         self.scheduler.lock().capacity().unwrap_or(SMALLEST_CLUSTER)
     }
 
@@ -357,7 +399,7 @@ impl Driver {
             let worker = next.advance();
             tracing::info!(%worker, name = hello.name, address = hello.address, "a worker joined");
             let (mut reports, hang_up) = futures::stream::abortable(reports);
-            self.post(Message::Link { worker, orders, hang_up });
+            self.post(Message::Link { worker, outbox: self.open_outbox(worker, orders), hang_up });
             self.tell(Event::Reported { worker, report: Report::Hello(hello) });
             let driver = self.clone();
             tokio::spawn(async move {

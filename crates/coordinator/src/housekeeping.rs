@@ -17,6 +17,8 @@ const SAVE_ENDED: Duration = Duration::from_millis(250);
 /// For other coordinators' consoles, and in case this one dies.
 const SAVE_RUNNING: Duration = Duration::from_secs(5);
 const PRUNE: Duration = Duration::from_secs(60);
+const SAVE_LOGINS: Duration = Duration::from_secs(1);
+const PRUNE_AUDIT_LOG: Duration = Duration::from_hours(1);
 
 pub async fn run(
     driver: Driver,
@@ -24,16 +26,16 @@ pub async fn run(
     retention: Retention,
     stopping: CancellationToken,
 ) {
-    let save = |running_too| {
+    let save = |running_too, is_last| {
         let driver = driver.clone();
-        attempt("save profiles", move || driver.save_profiles(running_too))
+        attempt("save profiles", move || driver.save_profiles(running_too, is_last))
     };
     // One loop saves both, so that a query's last profile is never replaced by an earlier one.
     let saving = async {
         let rounds = SAVE_RUNNING.div_duration_f64(SAVE_ENDED) as usize;
         for round in (1..=rounds).cycle() {
             let stopped = tokio::time::timeout(SAVE_ENDED, stopping.cancelled()).await.is_ok();
-            save(round == rounds || stopped).await;
+            save(round == rounds || stopped, stopped).await;
             if stopped {
                 return;
             }
@@ -57,14 +59,30 @@ fn prune(catalog: &Catalog, retention: &Retention) -> Result<()> {
     Ok(())
 }
 
+async fn maintain_audit_log(catalog: Catalog) {
+    let rounds = PRUNE_AUDIT_LOG.div_duration_f64(SAVE_LOGINS) as usize;
+    for round in (1..=rounds).cycle() {
+        tokio::time::sleep(SAVE_LOGINS).await;
+        let catalog = catalog.clone();
+        attempt("write the audit log", move || {
+            catalog.audit().save_logins()?;
+            if round == rounds { catalog.audit().forget_old_entries() } else { Ok(()) }
+        })
+        .await;
+    }
+}
+
 async fn attempt(deed: &str, work: impl FnOnce() -> Result<()> + Send + 'static) {
     if let Err(error) = blocking(work).await {
         tracing::warn!(%error, "could not {deed}");
     }
 }
 
-/// Starts the compaction of small files, and the automatic `ANALYZE`.
+/// Starts the compaction of small files, the automatic `ANALYZE`, the removal of temporary tables and
+/// the maintenance of the audit log.
 pub fn start_table_maintenance(engine: &Arc<Engine>, tables: Tables) {
-    tokio::spawn(engine.clone().merge_small_files());
+    tokio::spawn(engine.clone().compact_files());
+    tokio::spawn(engine.clone().sweep_temporary_schemas());
+    tokio::spawn(maintain_audit_log(engine.catalog().clone()));
     tokio::spawn(auto_analyze::run(engine.clone(), tables));
 }

@@ -6,7 +6,6 @@ pub mod clock;
 pub mod crash;
 pub mod driver;
 pub mod housekeeping;
-pub mod listener;
 pub mod logins;
 pub mod memory;
 pub mod metrics;

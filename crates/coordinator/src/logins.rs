@@ -17,8 +17,9 @@ use pivotwell_catalog::{
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
-use crate::listener::{ListenerConfig, Peer, is_local};
 use parking_lot::Mutex;
+use pivotwell_listener::{ListenerConfig, Peer, is_local};
+use ring::hmac;
 pub use scram::{Binding, Exchange, Verifier};
 use throttle::Throttle;
 use tokio::time::Instant;
@@ -50,6 +51,7 @@ pub struct Login {
 /// What a session's login was judged by. It may have been a catalog that was old.
 pub struct Admission {
     recoveries: u64,
+<<<<<<< main
     /// See [`Author::verifier`].
     verifier: Option<String>,
 }
@@ -63,6 +65,15 @@ impl Admission {
     pub fn follow(&mut self, verifier: Option<String>) {
         self.verifier = verifier.or(self.verifier.take());
     }
+||||||| base
+    /// It changes with the password. `None` for one who has no account.
+    token_key: Option<Vec<u8>>,
+=======
+    /// It changes with the password. `None` for one who has no account.
+    token_key: Option<Vec<u8>>,
+    /// Signs the state of a session behind a gateway.
+    state_key: hmac::Key,
+>>>>>>> growth
 }
 
 /// What a client must do to be let in under some name.
@@ -117,6 +128,7 @@ impl Logins {
     /// Makes `admin` an administrator with this password, whatever they were before.
     async fn ensure_admin(&self, password: &str) -> Result<()> {
         let verifier = Some(Some(Verifier::stored_form(password)?));
+<<<<<<< main
         let (options, password) =
             (UserOptions { verifier, admin: Some(true) }, password.to_owned());
         let reset = move |users: &Users| {
@@ -127,6 +139,17 @@ impl Logins {
                 Some(_) => Some(UserChange::Alter { name, options }),
                 None => Some(UserChange::Create { name, options }),
             }
+||||||| base
+        let options = UserOptions { verifier, admin: Some(true) };
+        let change = match present {
+            Some(_) => UserChange::Alter { name, options },
+            None => UserChange::Create { name, options },
+=======
+        let options = UserOptions { verifier, admin: Some(true), can_log_in: Some(true) };
+        let change = match present {
+            Some(_) => UserChange::Alter { name, options },
+            None => UserChange::Create { name, options },
+>>>>>>> growth
         };
         let catalog = self.catalog.clone();
         blocking(move || catalog.reset_at_start(Arc::new(reset))).await
@@ -159,11 +182,19 @@ impl Logins {
             let users = self.users_for_strangers().await?;
             if let Some(user) = users.named(&name).filter(|now| now.token_key == then.token_key) {
                 let token = token::issue(&name, Some(&user.token_key), chrono::Utc::now());
+                self.catalog.audit().note_login(
+                    (&user.identity()).into(),
+                    peer.ip.to_string(),
+                    true,
+                );
                 return Ok(Login { identity: user.identity(), token });
             }
         }
         // A name that is nobody's may be a password in the wrong field.
         tracing::warn!(peer = %peer.ip, user = user.map(|it| &it.name), "a login failed");
+        if let Some(user) = user {
+            self.catalog.audit().note_login((&user.identity()).into(), peer.ip.to_string(), false);
+        }
         let message = format!("password authentication failed for user \"{name}\"");
         Err(Error::new(SqlState::INVALID_PASSWORD, message))
     }
@@ -187,6 +218,13 @@ impl Logins {
             .ok_or_else(login_ended)
     }
 
+    /// A token that lasts longer than this one, if this one is still good.
+    pub fn renew(&self, token: &str) -> Option<String> {
+        let (users, now) = (self.latest()?, chrono::Utc::now());
+        let identity = token::redeem(&users, token, now)?;
+        Some(token::issue(&identity.name, token_key_of(&identity, &users).as_deref(), now))
+    }
+
     /// From now on no coordinator takes the token. The user's other tokens stay good.
     pub async fn log_out(&self, peer: Peer, token: &str) -> Result<()> {
         let (users, catalog) = (self.users_for(peer).await?, self.catalog.clone());
@@ -205,8 +243,27 @@ impl Logins {
     }
 
     /// For someone who has just been let in.
+<<<<<<< main
     pub fn admission(&self) -> Admission {
         Admission { recoveries: self.catalog.recoveries(), verifier: None }
+||||||| base
+    pub fn admission(&self, identity: &Identity) -> Admission {
+        let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
+        Admission { recoveries: self.catalog.recoveries(), token_key }
+=======
+    pub fn admission(&self, identity: &Identity) -> Admission {
+        let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
+        let secret = match (&token_key, identity.account) {
+            (Some(key), _) => key.clone(),
+            // Whoever has no account is an administrator, and gains nothing by forging a state.
+            (None, None) => Vec::new(),
+            (None, Some(_)) => rand::random::<[u8; 32]>().into(),
+        };
+        // Not the key of tokens, so that no state can pass for one.
+        let state_key =
+            hmac::Key::new(hmac::HMAC_SHA256, &[&secret, &b"session state"[..]].concat());
+        Admission { recoveries: self.catalog.recoveries(), token_key, state_key }
+>>>>>>> growth
     }
 
     /// Fails if the catalog has been recovered since, and would not have let them in.
@@ -247,7 +304,11 @@ impl Logins {
         let (asked_at, catalog) = (Instant::now(), self.catalog.clone());
         let mut last = self.last_read.clone().lock_owned().await;
         if let Some(read) = last.as_ref().filter(|read| read.current_at > asked_at) {
-            return read.users.clone();
+            // Whoever made that read may not have noted it yet, and an admission needs it.
+            return read
+                .users
+                .clone()
+                .inspect(|it| _ = self.latest.lock().get_or_insert(it.clone()));
         }
         let reading = blocking(move || {
             let began = Instant::now();
@@ -268,6 +329,19 @@ impl Logins {
     }
 }
 
+impl Admission {
+    /// Appends a signature that any coordinator can check, until the user's password changes.
+    pub fn sign(&self, mut state: Vec<u8>) -> Vec<u8> {
+        state.extend_from_slice(hmac::sign(&self.state_key, &state).as_ref());
+        state
+    }
+
+    pub fn verify<'a>(&self, signed: &'a [u8]) -> Result<&'a [u8]> {
+        let (state, signature) = signed.split_last_chunk::<32>().ok_or_else(login_ended)?;
+        hmac::verify(&self.state_key, state, signature).map(|()| state).map_err(|_| login_ended())
+    }
+}
+
 impl Login {
     /// For those who came before the first user.
     pub fn without_account(identity: Identity) -> Self {
@@ -281,7 +355,7 @@ fn login_ended() -> Error {
 }
 
 fn verifier_of(user: &User) -> Option<Verifier> {
-    Verifier::parse(user.verifier.as_ref()?)
+    Verifier::parse(user.verifier.as_ref().filter(|_| user.can_log_in)?)
 }
 
 #[cfg(test)]

@@ -60,7 +60,7 @@ impl Meter {
         goes_on: impl Fn() -> bool + Send + Sync + 'static,
         work: impl FnOnce() -> T,
     ) -> Result<(T, Arc<Held>), Breach> {
-        let held = Arc::new(Held { meter: self.clone(), bytes: AtomicUsize::new(0) });
+        let held = Arc::new(self.hold());
         let growing = held.clone();
         let sandbox = Sandbox::metered(move |bytes| {
             let fits = bytes <= most && {
@@ -86,14 +86,19 @@ impl Meter {
         }
     }
 
-    fn is_overdrawn(&self) -> bool {
+    /// For bytes that the caller counts itself.
+    pub(crate) fn hold(&self) -> Held {
+        Held { meter: self.clone(), bytes: AtomicUsize::new(0) }
+    }
+
+    pub(crate) fn is_overdrawn(&self) -> bool {
         let is_crowded = ALL.load(Relaxed) > CROWDED_BYTES;
         self.0.load(Relaxed) > if is_crowded { CROWDED_USER_BYTES } else { USER_BYTES }
     }
 }
 
 impl Held {
-    fn set(&self, bytes: usize) {
+    pub(crate) fn set(&self, bytes: usize) {
         let growth = bytes.wrapping_sub(self.bytes.swap(bytes, Relaxed));
         self.meter.0.fetch_add(growth, Relaxed);
         ALL.fetch_add(growth, Relaxed);

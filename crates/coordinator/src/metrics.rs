@@ -21,6 +21,7 @@ const LONGEST_LAG: Duration = Duration::from_secs(5);
 pub struct Metrics {
     pub connections: Gauge,
     pub queries_running: Gauge,
+    pub plans_reused: Counter,
     queries_queued: Gauge,
     queries: Labelled,
     query_seconds: Histogram,
@@ -41,6 +42,11 @@ impl Metrics {
     pub fn new(driver: &Driver) -> Self {
         let mut registry = Registry::with_prefix("pivotwell");
         registry.register("pivots", "Rows of the adaptation log, by kind", driver.pivots.clone());
+        registry.register(
+            "scheduler_step_seconds",
+            "Processor time of the scheduler's steps",
+            driver.steps.clone(),
+        );
         macro_rules! register {
             ($($name:ident: $metric:expr, $help:literal;)*) => {{
                 $(let $name = $metric;
@@ -52,6 +58,7 @@ impl Metrics {
             connections: Gauge::default(), "Open client connections";
             queries_running: Gauge::default(), "Queries that have begun and not ended";
             queries_queued: Gauge::default(), "Of those, the ones that wait to be admitted";
+            plans_reused: Counter::default(), "Queries that ran by a prepared plan";
             queries: Labelled::default(), "Queries that have ended, by state";
             query_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 20)), "Time to the last row";
             rows_streamed: Counter::default(), "Rows that ended queries released to clients";

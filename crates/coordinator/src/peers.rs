@@ -25,9 +25,16 @@ use pivotwell_catalog::{Catalog, Coordinator, LEASE, QueryChange, Roll, Unfinish
 use pivotwell_protocol::{Costs, Error, QueryId, Result, SqlState, Term, Totals};
 use pivotwell_scheduler::Elsewhere;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
+<<<<<<< main
 use self::ages::{Ages, QueryStarts};
 use crate::driver::Owned;
+||||||| base
+use crate::driver::Owned;
+=======
+use crate::driver::{Owned, SpoolUse};
+>>>>>>> growth
 use crate::session::{Amounts, Engine, SessionRow, Signal, TIME_TO_RETURN, adopt, orphaned};
 
 const ROUND: Duration = Duration::from_millis(200);
@@ -52,9 +59,14 @@ pub struct News {
     signals: Vec<Signal>,
     /// What counts against each user's limits.
     held: HashMap<String, Amounts>,
+<<<<<<< main
     spool_use: Vec<crate::driver::SpoolUse>,
     /// Of all unfinished queries, whoever owns them.
     ages: Ages,
+||||||| base
+=======
+    spool: SpoolUse,
+>>>>>>> growth
 }
 
 /// The coordinators as of the last round.
@@ -65,6 +77,9 @@ pub struct Peers {
     left: Mutex<bool>,
     /// A query adopted after the others have been handed over would end with this process.
     stopping: AtomicBool,
+    crashing: AtomicBool,
+    /// Cancelled once this coordinator takes no new work, since it is about to stop.
+    pub draining: CancellationToken,
     /// When each query's client last said that it will come.
     reminders: Mutex<HashMap<QueryId, Instant>>,
     query_starts: Mutex<QueryStarts>,
@@ -77,6 +92,8 @@ struct View {
     /// When the one that has been silent longest, and is still believed, was last heard.
     all_heard_at: Option<Instant>,
     cut_off: bool,
+    /// When a round last found that it has workers.
+    fit_at: Option<Instant>,
 }
 
 struct Rounds {
@@ -164,6 +181,20 @@ impl Peers {
         self.stopping.store(true, Relaxed);
     }
 
+    pub fn note_crash(&self) {
+        self.adopt_no_more();
+        self.crashing.store(true, Relaxed);
+    }
+
+    pub fn is_crashing(&self) -> bool {
+        self.crashing.load(Relaxed)
+    }
+
+    /// Whether it is in touch with the catalog and the workers.
+    pub fn is_fit(&self) -> bool {
+        self.view.read().fit_at.is_some_and(|at| at.elapsed() < LEASE)
+    }
+
     pub fn note_reminder(&self, query: QueryId) {
         let mut reminders = self.reminders.lock();
         reminders.retain(|_, at| at.elapsed() < TIME_TO_RETURN);
@@ -185,6 +216,10 @@ impl Peers {
         let view = self.view.read();
         let told: Vec<_> = view.coordinators.iter().map(|(_, news)| &news.ages).collect();
         self.query_starts.lock().note(roll.queries.iter().map(|it| it.term.query), &told, at);
+    }
+
+    pub fn check_takes_work(&self) -> Result<()> {
+        if self.draining.is_cancelled() { Err(draining()) } else { Ok(()) }
     }
 
     /// Sends a client that can move to a coordinator that can serve it better.
@@ -220,7 +255,12 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
     rounds.make()?;
     let peers = rounds.engine.peers.clone();
     let run = move || {
+<<<<<<< main
         pivotwell_catalog::hurry_this_thread();
+||||||| base
+=======
+        pivotwell_catalog::hurry_reads_of_this_thread();
+>>>>>>> growth
         let mut failing = false;
         loop {
             std::thread::sleep(ROUND);
@@ -237,6 +277,34 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
         }
     };
     std::thread::Builder::new().name("peers".into()).spawn(run).map(drop).map_err(Error::internal)
+}
+
+/// Takes no new work, and returns once it has finished or handed over what it has.
+pub async fn drain(engine: &Engine) {
+    tracing::info!("draining");
+    engine.peers.draining.cancel();
+    engine.peers.adopt_no_more();
+    loop {
+        if engine.peers.alive().len() > 1 {
+            hand_over(engine);
+        }
+        // Also gives gateways the time to take their sessions elsewhere.
+        tokio::time::sleep(ROUND).await;
+        let has_query = engine.driver.terms.all().iter().any(|it| it.stopped.get().is_none());
+        if !has_query && !engine.sessions.rows().iter().any(|it| it.is_active || it.in_transaction)
+        {
+            return;
+        }
+    }
+}
+
+/// The refusal of work that has not begun, and so can safely be sent to another coordinator.
+pub fn draining() -> Error {
+    Error::new(
+        SqlState::CANNOT_CONNECT_NOW,
+        "the coordinator is shutting down, and takes no new work",
+    )
+    .with_hint("Connect to another coordinator, or through a gateway.")
 }
 
 /// Hands over its queries for good, and adopts no more.
@@ -306,8 +374,14 @@ impl Rounds {
         let mut news = News { active_workers: driver.active_workers(), ..News::default() };
         if self.engine.peers.alive().len() > 1 {
             (news.parked, news.signals) = (driver.parked(), self.engine.sessions.outgoing());
+<<<<<<< main
             news.held = self.engine.quotas.held();
             news.spool_use = driver.spool_use();
+||||||| base
+            news.held = self.engine.quotas.held();
+=======
+            (news.held, news.spool) = (self.engine.quotas.held(), driver.spool_use());
+>>>>>>> growth
             // What idle sessions last ran would be most of the news.
             news.sessions = self.engine.sessions.rows();
             news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
@@ -341,8 +415,14 @@ impl Rounds {
         }
         let held = others.clone().flat_map(|(_, news)| news.held.clone());
         self.engine.quotas.note_elsewhere(held.collect());
+<<<<<<< main
         let spool_use = others.clone().flat_map(|(_, news)| news.spool_use.clone());
         self.engine.driver.note_spool_use_elsewhere(spool_use.collect());
+||||||| base
+=======
+        let spools: Vec<_> = others.clone().map(|(it, news)| (it.id, &news.spool)).collect();
+        self.engine.driver.note_spool_elsewhere(self.id, &spools);
+>>>>>>> growth
         let longest_silence = others.clone().map(|(it, _)| it.silence).max();
         let all_heard_at = longest_silence.and_then(|it| Instant::now().checked_sub(it));
         let own = self.engine.driver.active_workers();
@@ -355,8 +435,9 @@ impl Rounds {
         let lacked_for = self.reached_workers_at.max(self.witness_since).elapsed();
         let cut_off =
             lacked_for > CUT_OFF_AFTER && age_of_news.is_some_and(|age| age + RENEWAL < lacked_for);
+        let fit_at = (own > 0 && !cut_off).then(Instant::now);
         *self.engine.peers.view.write() =
-            View { own_id: self.id, coordinators, all_heard_at, cut_off };
+            View { own_id: self.id, coordinators, all_heard_at, cut_off, fit_at };
         let alive = self.engine.peers.alive().into_iter();
         self.engine.driver.introduce(alive.map(|it| (it.member.name, it.member.address)).collect());
         if cut_off {

@@ -7,14 +7,19 @@ mod activity;
 mod answer;
 mod apart;
 pub mod arrow_parameters;
+mod batch;
 mod cancel;
+mod changed_rows;
+mod clustering;
 mod copy_files;
 mod copy_out;
 mod cursors;
+mod ddl;
 mod definitions;
 mod endless;
 mod engine;
 mod exports;
+mod gathering;
 mod history;
 mod host;
 mod interrupt;
@@ -23,20 +28,28 @@ mod maintenance;
 mod merging;
 mod parameters;
 mod pg_catalog;
+mod plan_cache;
 mod planning;
 mod prepared;
 mod query;
 mod quotas;
 mod replacing;
 mod request;
+mod resolver;
 mod resume;
+mod saved;
 mod script;
+mod search_path;
 mod stale_catalog;
 mod statement;
+mod stored_limit;
+mod strays;
+mod temporary;
 mod threads;
 mod transaction;
-mod users;
+mod upload;
 mod utility;
+mod vacuum;
 mod variables;
 mod view_upgrade;
 mod views;
@@ -48,14 +61,24 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, SchemaRef};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+<<<<<<< main
 use pivotwell_protocol::{Error, Identity, Result};
+||||||| base
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
+=======
+use pivotwell_catalog::Actor;
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
+>>>>>>> growth
 
 pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
 use answer::text_schema;
-pub use answer::{Answer, unread};
+pub use answer::{Answer, Position, RestoredReaders, SavedAnswer, unread};
 pub use apart::{LatestQuery, Relation};
+pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
+use clustering::is_rows_sorted;
 pub use copy_out::{CopyFormat, CopyOptions};
 use cursors::Cursor;
+use ddl::Ddl;
 pub use engine::Engine;
 pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
@@ -63,16 +86,33 @@ use maintenance::{INCOMPLETE_TABLES, Maintenance};
 pub use parameters::{Parameter, Value};
 use pg_catalog::Assignment;
 use prepared::Prepared;
-pub use prepared::{duplicate_statement, no_statement};
+pub use prepared::{SavedQuery, duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
 pub use quotas::{Account, Amounts, Charge, GrowingCharge, SMALL_MESSAGE_BYTES, exceeded};
 pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
+pub use saved::{CommitOutcome, SavedSession, may_have_taken_effect};
 use statement::Command;
 pub use statement::Statement;
+<<<<<<< main
 pub use transaction::{Aside, Remains, lost_transaction, needs_session_token};
+||||||| base
+=======
+use temporary::TemporarySchema;
+>>>>>>> growth
 use transaction::{Provisional, Transaction};
+<<<<<<< main
 use variables::Variables;
 pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
+||||||| base
+pub use transaction::{Remains, lost_transaction, needs_session_token};
+use variables::Variables;
+pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
+=======
+pub use transaction::{Remains, lost_in_a_move, lost_transaction, needs_session_token};
+pub use upload::{PART_BYTES, Part, RecordCutter, TextRows};
+pub use variables::{ArrowNumeric, JDBC_CONVERSIONS, JDBC_WRITES, is_variable};
+use variables::{HAS_TEMPORARY, ROLE, Variables};
+>>>>>>> growth
 pub use view_upgrade::upgrade_views;
 use writes::Unrecorded;
 
@@ -102,6 +142,7 @@ pub struct Session {
     at_startup: Variables,
     /// The call at hand may commit no change of a variable. See [`Self::restrict_to_one_call`].
     is_stateless: bool,
+    temporary_schema: TemporarySchema,
     transaction: Option<Transaction>,
     provisional: Option<Provisional>,
     savepoints_made: u64,
@@ -121,6 +162,8 @@ pub struct Session {
     lent: Option<(String, Answer)>,
     /// Its client follows a query to another coordinator.
     resumable: bool,
+    /// Set if a gateway takes the whole session to another coordinator.
+    movable: Option<saved::Movable>,
     prepared: HashMap<String, (Prepared, Charge)>,
     /// What the statement at hand has asked of `set_config`.
     assignments: Arc<Mutex<Vec<Assignment>>>,
@@ -138,6 +181,14 @@ pub struct Done {
     pub releases: Vec<Release>,
     /// What its author should know, though it is no error.
     pub notice: Option<Error>,
+    /// The rows of `RETURNING`. They become the outcome once the statement can no longer run again.
+    returned: Option<Box<Answer>>,
+}
+
+impl Done {
+    pub fn tagged(tag: String) -> Self {
+        Self { tag, ..Self::default() }
+    }
 }
 
 /// Something that the protocol holds for the client, and must now let go of.
@@ -181,7 +232,14 @@ impl Session {
             activity,
             account,
             _connection,
+<<<<<<< main
             admission: engine.logins.admission(),
+||||||| base
+            admission: engine.logins.admission(&identity),
+=======
+            admission: engine.logins.admission(&identity),
+            temporary_schema: engine.temporary_schemas.reserve(engine.peers.own_id()),
+>>>>>>> growth
             engine,
             identity,
             interrupt,
@@ -205,6 +263,7 @@ impl Session {
             cursors_aside: Vec::new(),
             lent: None,
             resumable,
+            movable: None,
             prepared,
             assignments,
         })
@@ -285,6 +344,7 @@ impl Session {
     ) -> Result<Description> {
         self.activity.note_statement(&statement.text);
         self.check_usable(Some(statement))?;
+<<<<<<< main
         loop {
             let proof = self.await_catalog(statement).await?;
             let description = self.describe_by_catalog(statement, declared.clone()).await;
@@ -293,6 +353,19 @@ impl Session {
                 return checked.and(description);
             }
         }
+||||||| base
+        let proof = self.await_catalog(statement).await?;
+        let description = self.describe_by_catalog(statement, declared).await;
+        self.check_catalog(statement, proof).await.and(description)
+=======
+        let proof = self.await_catalog(statement).await?;
+        let mut description = self.describe_by_catalog(statement, declared.clone()).await;
+        while description.as_ref().is_err_and(is_rows_sorted) {
+            self.follow_sorted_rows().await?;
+            description = self.describe_by_catalog(statement, declared.clone()).await;
+        }
+        self.check_catalog(statement, proof).await.and(description)
+>>>>>>> growth
     }
 
     async fn describe_by_catalog(
@@ -306,10 +379,11 @@ impl Session {
         let (parameters, schema) = if statement.place().is_some() {
             let (parameters, schema) = self.describe_bound(statement, declared).await?;
             (parameters, Some(schema))
-        } else if statement.command == Command::Write && !declared.is_empty() {
+        } else if matches!(statement.command, Command::Write { returns } if returns || !declared.is_empty())
+        {
             self.authorize(statement).await?;
             let request = self.request(statement, declared);
-            (self.interrupt.guard(request.describe_write()).await?, None)
+            self.interrupt.guard(request.describe_write()).await?
         } else {
             let or_text = |it: Parameter| Parameter {
                 data_type: it.data_type.or(Some(DataType::Utf8)),
@@ -354,8 +428,20 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         self.activity.note_statement(&statement.text);
+<<<<<<< main
         let earlier_effects = self.take_effects();
+||||||| base
+=======
+        // A cursor that outlives its transaction is work that has begun. So is a round of an upload.
+        if self.transaction.is_none()
+            && statement.cursor().is_none()
+            && !statement.is_upload_round()
+        {
+            self.engine.peers.check_takes_work()?;
+        }
+>>>>>>> growth
         let mut outcome = self.run_and_commit(statement, parameters, is_last).await;
+<<<<<<< main
         if self.has_effects {
             outcome = outcome.map_err(Error::after_effect);
             // It is too late for a cancel or a timeout to fail the rows that report on it.
@@ -364,6 +450,20 @@ impl Session {
             }
         }
         self.has_effects |= earlier_effects || outcome.as_ref().is_err_and(Error::is_in_doubt);
+||||||| base
+        self.has_effects |= match &outcome {
+            Ok(_) => statement.command.acts_at_once(),
+            Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+        };
+=======
+        if let Ok(Outcome::Done(Done { returned: Some(answer), .. })) = outcome {
+            outcome = Ok(Outcome::Rows(*answer));
+        }
+        self.has_effects |= match &outcome {
+            Ok(_) => statement.command.acts_at_once(),
+            Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+        };
+>>>>>>> growth
         match &mut outcome {
             Ok(Outcome::Rows(answer)) => answer.tie_to(self.origin()),
             Ok(Outcome::Done(_)) => {}
@@ -386,10 +486,18 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         let proof = self.await_catalog(statement).await?;
+<<<<<<< main
         let mut outcome = self.run_by_catalog(statement, parameters, proof).await;
         if outcome.is_ok() && statement.command.acts_at_once() {
             self.has_effects = true;
             return outcome;
+||||||| base
+        let mut outcome = self.run_by_catalog(statement, parameters).await;
+=======
+        let mut outcome = self.run_by_catalog(statement, parameters).await;
+        if outcome.is_ok() && statement.is_transactional_write() {
+            outcome = self.note_temporary_relations().and(outcome);
+>>>>>>> growth
         }
         let checked = self.check_catalog(statement, proof).await;
         if let (Err(error), Ok(Outcome::Rows(answer))) = (&checked, &mut outcome) {
@@ -411,16 +519,20 @@ impl Session {
         self.identity = self.authorize(statement).await?;
         self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));
         self.enter(statement).await?;
+        if !statement.command.is_for_everyone() {
+            self.tables().catalog().act_as(self.actor());
+        }
         let done = |tag: &str, releases| {
-            Ok(Outcome::Done(Done { tag: tag.into(), releases, notice: None }))
+            Ok(Outcome::Done(Done { tag: tag.into(), releases, ..Done::default() }))
         };
+        let is_recoverable = self.resumable || self.can_move_query();
         let tag = match statement.command.clone() {
             Command::Query(_) => {
-                let answer = self.select(statement, &statement.text, parameters, self.resumable);
+                let answer = self.select(statement, &statement.text, parameters, is_recoverable);
                 return answer.await.map(Outcome::Rows);
             }
             Command::CopyOut { query, options } => {
-                let answer = self.select(&query, &statement.text, parameters, self.resumable).await;
+                let answer = self.select(&query, &statement.text, parameters, is_recoverable).await;
                 let mut answer = answer.map_err(|it| query.locate(it))?;
                 let carried = self.copies_out.then_some(()).ok_or_else(copy_out::other_protocol);
                 if let Err(error) = options.check_columns(answer.schema()).and(carried) {
@@ -433,14 +545,12 @@ impl Session {
                 let prepared = self.prepared_for(&name, &arguments)?;
                 let parameters = self.compute_arguments(prepared, &arguments, parameters).await?;
                 let query = prepared.query.clone().unlocated();
-                let answer = self.select(&query, &query.text, parameters, self.resumable).await;
+                let answer = self.select(&query, &query.text, parameters, is_recoverable).await;
                 return answer.map(Outcome::Rows).map_err(|it| query.locate(it));
             }
             Command::Prepare { name, prepared } => self.prepare(name, *prepared).await?,
             Command::CreateView(create) => self.create_view(*create).await?,
-            Command::DropViews { names, if_exists, dependents } => {
-                self.drop_views(names, if_exists, dependents).await?
-            }
+            Command::Ddl(ddl) => return self.run_ddl(*ddl, self.actor()).await.map(Outcome::Done),
             Command::Explain { analyze, .. } => {
                 return self.explain(statement, analyze, parameters).await.map(Outcome::Rows);
             }
@@ -452,7 +562,9 @@ impl Session {
             Command::Declare { name, hold, .. } => {
                 self.check_declare(&name, hold)?;
                 let _charge = self.charge_cursor(name.len())?;
-                let mut answer = self.query(statement, &statement.text, parameters).await?;
+                let answer =
+                    self.select(statement, &statement.text, parameters, self.can_move_query());
+                let mut answer = answer.await?;
                 answer.tie_to(self.origin());
                 self.cursors_declared += 1;
                 let (number, outlives_transaction) = (self.cursors_declared, hold);
@@ -468,7 +580,9 @@ impl Session {
                 let tag = if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" };
                 return done(tag, vec![Release::Answers(name)]);
             }
-            Command::Write => return self.write(statement, parameters).await.map(Outcome::Done),
+            Command::Write { .. } => {
+                return self.write(statement, parameters).await.map(Outcome::Done);
+            }
             Command::Cancel(query) => self.cancel(query).await?,
             Command::Load(_) => &self.load(statement).await?,
             Command::Export(export) => &self.export(statement, *export, proof).await?,
@@ -481,10 +595,21 @@ impl Session {
             Command::Maintenance(Maintenance::RecoverCatalog) => {
                 return self.recover_catalog().await.map(Outcome::Rows);
             }
-            Command::Define => self.define(statement).await?,
+            Command::CreateExternal => self.create_external(statement).await?,
+            Command::AlterColumns => {
+                self.write(statement, Vec::new()).await.map(|_| "ALTER TABLE")?
+            }
+            Command::SetStatistics => self.set_statistics(statement).await?,
+            Command::Vacuum(vacuum) => return self.vacuum(vacuum).await.map(Outcome::Done),
             Command::Analyze => self.analyze(statement).await?,
-            Command::Set { name, value, local } => self.set_by_statement(&name, value, local)?,
-            Command::Users(command) => self.change_users(command).await?,
+            Command::Set { name, value, local } => {
+                if name.eq_ignore_ascii_case(ROLE) && value.as_ref().is_some_and(|it| it != "none")
+                {
+                    self.principal(Actor { role: value.clone(), ..self.actor() }).await?;
+                }
+                self.set_by_statement(&name, value, local)?
+            }
+            Command::DiscardTemporary => self.discard_temporary().await.map(|()| "DISCARD TEMP")?,
             Command::ResetAll => self.reset_all(),
             Command::Transaction(control) => {
                 return self.control(control).await.and_then(|(tag, releases)| done(tag, releases));
@@ -496,6 +621,8 @@ impl Session {
             }
             Command::DiscardAll => {
                 self.close().await;
+                self.discard_temporary().await?;
+                self.set(ROLE, None, false)?;
                 self.reset_all();
                 self.prepared.clear();
                 return done("DISCARD ALL", vec![Release::Prepared(None), Release::Answers(None)]);
@@ -503,6 +630,53 @@ impl Session {
             Command::Nothing(tag) => return done(&tag, Vec::new()),
         };
         done(tag, Vec::new())
+    }
+
+    /// Is not interrupted, so that an error always means that nothing changed.
+    async fn run_ddl(&mut self, ddl: Ddl, actor: Actor) -> Result<Done> {
+        // Only a transaction with an open write can commit the contents of a table, even empty ones.
+        if let (Some(table), Some(transaction)) = (ddl.written_table(), &mut self.transaction) {
+            let beginning = self.engine.storage.begin_write(&table.name, 1);
+            transaction.writes.push(Arc::new(self.interrupt.guard(beginning).await?));
+        }
+        let (tables, tag) = (self.tables().clone(), ddl.tag());
+        let running = async move {
+            let context = ddl::Context::new(tables, actor)?;
+            let notice = ddl.run(&context).await?;
+            Ok((notice, context.rewrite.into_inner()))
+        };
+        let (notice, rewrite) = self.engine.threads.finish(running).await?;
+        if let Some(sql) = rewrite {
+            for statement in self.parse(&sql).await? {
+                self.write(&statement, Vec::new()).await.map_err(Error::unlocated)?;
+            }
+        }
+        Ok(Done { tag, notice, ..Done::default() })
+    }
+
+    async fn discard_temporary(&mut self) -> Result<()> {
+        if self.variables.is_on(HAS_TEMPORARY) {
+            // They go whoever owns them by now.
+            let cluster = Actor::from(Identity::trusted(&self.identity.name));
+            let actor =
+                Actor { temporary_schema: Some(self.temporary_schema.name.clone()), ..cluster };
+            self.run_ddl(Ddl::DiscardTemporary, actor).await?;
+            self.set(HAS_TEMPORARY, Some("off".into()), false)?;
+        }
+        Ok(())
+    }
+
+    /// For after a statement that may have made the session's first, or dropped its last.
+    fn note_temporary_relations(&mut self) -> Result<()> {
+        let Some(directory) = self.tables().catalog().uncommitted_directory() else {
+            return Ok(());
+        };
+        let own = directory.schema(&self.temporary_schema.name);
+        let has_any = own.is_ok_and(|own| directory.relations().any(|it| it.schema == own.id));
+        if has_any != self.variables.is_on(HAS_TEMPORARY) {
+            self.set(HAS_TEMPORARY, Some(if has_any { "on" } else { "off" }.into()), false)?;
+        }
+        Ok(())
     }
 
     /// Runs `work` on a planning thread, for as long as the statement is not interrupted.

@@ -85,7 +85,7 @@ impl Spool {
         let request = Request::whole(holder, query, attempt, exchange, rows);
         let mut frames = match inline {
             Some(bytes) => inline_frames(bytes, request.clone()),
-            None => self.workers.fetch(&request),
+            None => self.workers.fetch(&request, Vec::new()),
         };
         let mut receiver = Receiver::new(request.clone());
         let (mut kept, mut charge) = (Kept::default(), self.account.charge());
@@ -277,7 +277,7 @@ mod tests {
             let batch = RecordBatch::try_from_iter_with_nullable([("c0", names, true)]).unwrap();
             let (columns, layout) = (vec![ColumnId(0); 2], Layout::Result);
             let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: vec![] };
-            let mut writer = store.writer(QUERY, ATTEMPT, &sink, &batch.schema()).unwrap();
+            let mut writer = store.writer(QUERY, ATTEMPT, &sink, &batch.schema(), 1).unwrap();
             writer.push(&batch).unwrap();
             let (output, expected) = (writer.finish().unwrap(), batch.project(&[0, 0]).unwrap());
 

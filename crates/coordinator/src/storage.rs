@@ -26,6 +26,7 @@ mod reading;
 mod recovery;
 mod renewal;
 mod replica_changes;
+mod roster;
 mod rounds;
 mod shared_making;
 mod writing;
@@ -39,8 +40,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Period, ReplicaRecord, SignOfLife, unproven};
+<<<<<<< main
 use pivotwell_protocol::{EpochId, FileId, QueryId, Result};
 use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
+||||||| base
+use pivotwell_protocol::{EpochId, QueryId, Result};
+use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
+=======
+use pivotwell_protocol::{EpochId, QueryId, Result};
+use pivotwell_replication::{Activity, Discrepancies, MOST_REPLICAS, Transfer};
+>>>>>>> growth
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -49,8 +58,14 @@ use self::in_transit::InTransit;
 use self::local_record::LocalRecordFile;
 use self::proof::Finding;
 pub use self::proof::Proof;
+<<<<<<< main
 use self::reading::Listings;
 use self::shared_making::SharedMaking;
+||||||| base
+use self::reading::Listings;
+=======
+use self::reading::Snapshots;
+>>>>>>> growth
 use self::writing::Unlisted;
 pub use self::writing::{Write, lost_file};
 use crate::blocking::blocking;
@@ -77,6 +92,7 @@ struct Shared {
     disk_registry: watch::Sender<DiskRegistry>,
     /// Held from a look at the workers until the disk registry shows it.
     looking: Mutex<()>,
+    roster: Mutex<roster::Roster>,
     local_record: LocalRecordFile,
     /// How many attempts at a proof have begun, and the number and outcome of the last that has ended.
     attempts: AtomicU64,
@@ -96,11 +112,18 @@ struct Shared {
     confirmed: Mutex<u64>,
     review_wanted: Notify,
     writes: Mutex<Writes>,
+<<<<<<< main
     listings: Mutex<Listings>,
     in_transit: Mutex<InTransit>,
+||||||| base
+    listings: Mutex<Listings>,
+=======
+    snapshots: Mutex<Snapshots>,
+>>>>>>> growth
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
     reporting: Mutex<()>,
     has_lease: AtomicBool,
+    discrepancies: Mutex<Discrepancies>,
     underway: Mutex<BTreeSet<Transfer>>,
     /// When each was last begun.
     salvaged: Mutex<BTreeMap<Transfer, Instant>>,
@@ -126,7 +149,7 @@ impl Storage {
         repair_after: Duration,
         cluster_workers: Option<usize>,
     ) -> Result<Self> {
-        let (writes, listings, reporting, has_lease, underway, round_wanted) = Default::default();
+        let (writes, snapshots, reporting, has_lease, underway, round_wanted) = Default::default();
         catalog.require_proof();
         let storage = Self(Arc::new(Shared {
             local_record: LocalRecordFile::open(dir, catalog.clone())?,
@@ -148,11 +171,19 @@ impl Storage {
             cluster_workers,
             disk_registry: watch::Sender::default(),
             looking: Mutex::default(),
+            roster: Mutex::default(),
             writes,
+<<<<<<< main
             listings,
             in_transit: Mutex::default(),
+||||||| base
+            listings,
+=======
+            snapshots,
+>>>>>>> growth
             reporting,
             has_lease,
+            discrepancies: Mutex::default(),
             underway,
             salvaged: Mutex::default(),
             signs_of_life: Mutex::default(),
@@ -160,12 +191,7 @@ impl Storage {
             round_wanted,
         }));
         storage.begin_epoch()?;
-        let locating = storage.clone();
-        let locator = &storage.0.driver.file_locations.locator;
-        locator.get_or_init(|| Box::new(move |files| Box::pin(locating.clone().locate(files))));
-        let (disk_registry, writable) =
-            (storage.0.disk_registry.subscribe(), &storage.0.driver.file_locations.writable);
-        writable.get_or_init(|| Box::new(move || disk_registry.borrow().writable()));
+        storage.0.driver.file_locations.directory.get_or_init(|| Box::new(storage.clone()));
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().keep_proving());
         tokio::spawn(storage.clone().keep_replicas());
@@ -211,7 +237,6 @@ impl Storage {
         let _in_turn = self.0.reporting.lock();
         self.0.catalog.refresh()?;
         let (horizon, pinned) = self.pins()?;
-        self.publish_moves(&pinned)?;
         let (epoch, next_write, open) = {
             let writes = self.0.writes.lock();
             (writes.epoch, writes.next, writes.open.keys().copied().collect())

@@ -13,6 +13,7 @@
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod call;
+mod changes;
 mod expr;
 mod query;
 mod statement;
@@ -70,6 +71,7 @@ mod tests {
     fn no_pattern_skips_a_field() {
         for source in [
             include_str!("accepted/call.rs"),
+            include_str!("accepted/changes.rs"),
             include_str!("accepted/expr.rs"),
             include_str!("accepted/query.rs"),
             include_str!("accepted/statement.rs"),

@@ -163,12 +163,15 @@ pub fn conceal(error: Error, query: Option<QueryId>) -> Error {
             "more than one row returned by a subquery used as an expression"
         }
         SqlState::SERIALIZATION_FAILURE => "could not serialize access due to a concurrent change",
+        SqlState::UNIQUE_VIOLATION => "duplicate key value violates unique constraint",
+        SqlState::NOT_NULL_VIOLATION => "null value violates not-null constraint",
+        SqlState::STRING_DATA_RIGHT_TRUNCATION => "value too long for its type",
         SqlState::OUT_OF_MEMORY => "out of memory",
         _ if sqlstate.starts_with("22") => "a value is invalid",
         _ => "the query failed",
     };
     Error::new(error.state, what)
-        .with_detail("The rest is withheld, since it could tell of rows that a view hides.")
+        .with_detail("The rest is withheld, since it could tell of rows that you may not read.")
         .with_hint("An administrator finds it in the coordinator's log, as a concealed error.")
 }
 

@@ -10,7 +10,12 @@
 //! - No table between an outer reference and its own has a column of the same qualified name, so later
 //!   passes can find its column by that name.
 
+<<<<<<< main
 mod catalog;
+||||||| base
+=======
+mod as_of;
+>>>>>>> growth
 mod draws;
 mod expr;
 mod from;
@@ -18,6 +23,7 @@ mod keys;
 mod kinds;
 mod output;
 mod pipe;
+mod reshape;
 mod scope;
 mod select;
 mod vectors;

@@ -2,6 +2,8 @@
 //!
 //! An [`Error`] of ours anywhere in the chain of causes comes out unchanged.
 
+mod wording;
+
 use std::error::Error as StdError;
 use std::sync::Arc;
 
@@ -229,6 +231,9 @@ fn by_opening(message: &str, otherwise: SqlState) -> Error {
     let opening = opening.trim_start_matches(|it: char| it.is_ascii_digit() || "-. ".contains(it));
     let found = OPENINGS.iter().find(|(_, known)| known.iter().any(|it| opening.starts_with(it)));
     let state = found.map_or(otherwise, |(state, _)| *state);
+    if let Some((message, hint)) = wording::in_sql(message) {
+        return hint.into_iter().fold(Error::new(state, message), Error::with_hint);
+    }
     match message.trim().split_once('\n') {
         Some((first, rest)) => Error::new(state, first).with_hint(rest.trim()),
         None => Error::new(state, message.trim()),

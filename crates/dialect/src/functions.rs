@@ -12,7 +12,9 @@ mod constraints;
 mod conversion;
 mod decimal;
 mod deferred;
+pub mod first_match;
 mod float_bits;
+mod identifiers;
 mod json;
 mod kinds;
 mod math;
@@ -49,8 +51,8 @@ use pivotwell_protocol::{Error, SqlState};
 
 pub use self::arguments::{BYTES, TEXT, failure};
 pub use self::arrays::{
-    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, JOIN, READ_ARRAY, REPLACE_CHARACTERS,
-    SLICE, array_items, item_type, read_items,
+    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, JOIN, OVERLAPS, READ_ARRAY,
+    REPLACE_CHARACTERS, SLICE, array_items, item_type, read_items,
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
@@ -60,12 +62,21 @@ pub use self::casts::{
 pub use self::choices::{GREATEST_FLOAT, LEAST_FLOAT, NULL_IF, NULL_IF_FLOAT};
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;
-pub use self::constraints::{CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE};
+pub use self::constraints::{CHECK_CHANGE, CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
 pub use self::float_bits::{float_bits, of_float_bits};
+<<<<<<< main
 pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, PATH as JSON_PATH, TO_JSON};
+||||||| base
+pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
+=======
+pub use self::json::build::JSON_OF;
+pub use self::json::edit::JSON_WITHOUT;
+pub use self::json::search::JSON_CONTAINS;
+pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
+>>>>>>> growth
 pub use self::kinds::{
     ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, DIMENSIONS, ITEMS, ITEMS_OF_KIND, TYPED,
     as_typed, cast_of_text, cut_to, has_dimensions, is_list_of_lists, with_dimensions, with_type,
@@ -106,19 +117,32 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .into_iter();
     let all = own.chain(numeric::ALL).chain(conversion::ALL);
     let all = all.chain(text::ALL).chain(json::ALL).chain(picture::ALL).chain(pattern::ALL);
+    let all = all.chain(json::build::ALL).chain(json::edit::ALL).chain(json::search::ALL);
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all
         .chain(choices::ALL)
         .chain(deferred::ALL)
+        .chain([&first_match::FIRST_MATCH_BY, &identifiers::PARSE_IDENT])
         .chain(float_bits::ALL)
         .chain(kinds::ALL)
         .chain(regex::ALL)
         .chain(strings::ALL)
+<<<<<<< main
         .chain(vectors::ALL)
+||||||| base
+        .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
+=======
+>>>>>>> growth
         .chain([&COALESCE, &UNTYPED, &OF_ARRAY, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
+<<<<<<< main
     let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &PART_BOUNDS, &ROW_ID]);
+||||||| base
+    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES]);
+=======
+    let all = all.chain([&OVERLAPS, &RANGE_KEY, &NUMERIC_SERIES]);
+>>>>>>> growth
     let all = all.chain([&crate::aggregates::SPREAD, &crate::aggregates::ZERO_LIKE]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())

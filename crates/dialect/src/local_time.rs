@@ -35,7 +35,8 @@ use crate::functions::{STATEMENT_TIMESTAMP, instant};
 use crate::to_error;
 
 /// The functions that show an instant in the zone of its type.
-const PRINTING: [&str; 5] = ["to_text", "print", "array_text", "to_char", "to_local_time"];
+const PRINTING: [&str; 7] =
+    ["__json_of", "__json_of_group", "to_text", "print", "array_text", "to_char", "to_local_time"];
 
 const RELATIVE_DAYS: [&str; 3] = ["yesterday", "today", "tomorrow"];
 
@@ -69,6 +70,7 @@ pub(crate) fn times_of(state: &SessionState) -> StartTimes {
 
 /// How many seconds the session's clocks are ahead of UTC, at `now()`.
 pub fn offset_now(state: &SessionState) -> i64 {
+    crate::single_use::note();
     let now = times_of(state).transaction.timestamp_micros();
     (zone_of(state).clock_at(now) - now) / 1_000_000
 }
@@ -204,6 +206,7 @@ impl LocalTime {
         cast_time(&datafusion::arrow::array::new_empty_array(&from), to, &self.zone, false)?;
         let function = if is_attempt { &TRY_CAST_TIME } else { &CAST_TIME };
         let zone = ScalarValue::Utf8View(Some(self.zone.name().into()));
+<<<<<<< main
         Ok(Some(function.call(vec![
             std::mem::take(value),
             lit(ScalarValue::new_default(to)?),
@@ -211,6 +214,17 @@ impl LocalTime {
             // Constants are equal whatever zones their types name, and equal calls are computed once.
             lit(to.to_string()),
         ])))
+||||||| base
+        Ok(Some(function.call(vec![
+            std::mem::take(value),
+            lit(ScalarValue::new_default(to)?),
+            lit(zone),
+        ])))
+=======
+        let mut args = vec![std::mem::take(value), lit(ScalarValue::new_default(to)?), lit(zone)];
+        args.extend((self.zone.day_first && innermost(&from).is_string()).then(|| lit("DMY")));
+        Ok(Some(function.call(args)))
+>>>>>>> growth
     }
 
     /// Statistics can be read through Arrow's casts, so those of columns are kept where they are right.
@@ -243,6 +257,7 @@ impl LocalTime {
             None if text == "now" => print::timestamp(self.now, Some(&self.zone), &mut out),
             None => return None,
         }
+        crate::single_use::note();
         Some(String::from_utf8(out).ok()? + rest)
     }
 

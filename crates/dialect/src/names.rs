@@ -50,6 +50,7 @@ pub fn quote_identifier(name: &str) -> String {
 
 /// What PostgreSQL calls a type, for a message.
 pub fn type_name(data_type: &DataType) -> String {
+    use crate::functions::{Json, UUID};
     use DataType::*;
     let name = match data_type {
         Null => "unknown",
@@ -67,7 +68,11 @@ pub fn type_name(data_type: &DataType) -> String {
         Dictionary(_, values) => return type_name(values),
         List(item) | LargeList(item) => return type_name(item.data_type()) + "[]",
         number if crate::functions::is_number(number) => "numeric",
+        _ if Json::of(data_type) == Some(Json::Text) => "json",
+        _ if Json::of(data_type) == Some(Json::Binary) => "jsonb",
+        _ if *data_type == UUID => "uuid",
         Struct(_) => "record",
+        Map(..) => "map",
         text if text.is_string() => "text",
         bytes if bytes.is_binary() => "bytea",
         other => return other.to_string(),

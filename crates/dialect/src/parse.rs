@@ -1,9 +1,15 @@
 //! Text to statements, grouped as PostgreSQL groups them.
 
+mod as_of;
 mod constants;
+<<<<<<< main
 mod file_format;
 mod joins;
 mod precedence;
+||||||| base
+=======
+mod merge;
+>>>>>>> growth
 mod steps;
 mod tokens;
 
@@ -17,8 +23,13 @@ use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::VisitMut;
 
+<<<<<<< main
 pub use self::file_format::UNSTATED_FORMAT;
 pub use self::precedence::ESCAPE;
+||||||| base
+=======
+pub use self::merge::DO_NOTHING;
+>>>>>>> growth
 use self::steps::Counted;
 use self::tokens::{COLLATED, MATERIALIZED, UNLISTED, respell};
 pub use self::tokens::{tokenize, tokens_until_error};
@@ -44,12 +55,24 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
+<<<<<<< main
     let mut tokens = joins::bracket_nested(respell(constants::join_constants(tokens)?)?);
+||||||| base
+    let mut tokens = respell(constants::join_constants(tokens)?)?;
+=======
+    let mut tokens = respell(constants::join_constants(merge::desugar(tokens)?)?)?;
+>>>>>>> growth
     crate::sampling::respell_seeds(&mut tokens);
     let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;
+<<<<<<< main
     file_format::mark_unstated(&mut tokens);
     let dialect = Counted::new(tokens.len());
+||||||| base
+    let dialect = Counted::new(tokens.len());
+=======
+    let dialect = Counted::for_tokens(&tokens);
+>>>>>>> growth
     let parser = DFParserBuilder::new(tokens).with_dialect(&dialect);
     let parsed = parser
         .with_recursion_limit(DEEPEST_NESTING)
@@ -83,6 +106,16 @@ pub fn standard_part(statement: &mut Statement) -> Option<&mut ast::Statement> {
         Statement::Explain(explain) => standard_part(&mut explain.statement),
         _ => None,
     }
+}
+
+/// The two parts of `WITH … INSERT`, or of `WITH …` before another statement that changes rows.
+pub fn change_after_with(statement: &ast::Statement) -> Option<(&ast::With, &ast::Statement)> {
+    use ast::SetExpr::{Delete, Insert, Merge, Update};
+    let ast::Statement::Query(query) = statement else { return None };
+    let (Insert(change) | Update(change) | Delete(change) | Merge(change)) = &*query.body else {
+        return None;
+    };
+    Some((query.with.as_ref()?, change))
 }
 
 pub fn take(expr: &mut Expr) -> Expr {

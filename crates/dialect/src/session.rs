@@ -81,6 +81,7 @@ pub fn is_aggregate(name: &str) -> bool {
             "any_value" | "every" | "mode" | "percentile_disc" | "quantile_cont" | "variance"
         )
         || name.ends_with("_agg")
+        || crate::syntax::BORROWED_AGGREGATES.contains(&name)
 }
 
 pub fn is_window_function(name: &str) -> bool {

@@ -8,7 +8,9 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, Operator, Volatility, binary_expr, lit,
+};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use pivotwell_calendar::{Zone, date_from, is_infinite};
 use pivotwell_visit::TreeNode;
@@ -76,6 +78,12 @@ impl Simplifier {
             return Ok(expr);
         }
         crate::limits::check_repeats(&expr)?;
+        if contains(
+            &expr,
+            |it| matches!(it, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable),
+        ) {
+            crate::single_use::note();
+        }
         let context = SimplifyContext::builder()
             .with_schema(schema.clone())
             .with_config_options(self.options.clone())

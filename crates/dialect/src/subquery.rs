@@ -6,6 +6,7 @@
 mod domain;
 mod items;
 mod lift;
+mod lookup;
 mod quantified;
 pub mod rounds;
 mod scalar;
@@ -380,6 +381,16 @@ impl Unnester {
             let exprs = columns(outer.source.schema()).into_iter().chain(values).collect();
             return project(outer.plan, exprs);
         }
+        if (kind == Inner || kind == Left && is_always)
+            && let Some(first) = self.first_row(&outer.source, &right)?
+        {
+            let found = self.name("found");
+            let rows = extend(first.plan, vec![named(datafusion::prelude::lit(true), &found)])?;
+            outer.join(Left, rows, first.conditions)?;
+            let condition = condition.map(|it| outer.resolve(it)).transpose()?;
+            let tests = [Expr::from(found).is_not_null()].into_iter().chain(condition);
+            return Ok(filter(outer.plan, tests.filter(|_| kind == Inner).collect()));
+        }
         let mut lifted = self.lift(&outer.source, right)?;
         lifted.conditions.extend(condition);
         outer.join(kind, lifted.plan, lifted.conditions)?;
@@ -544,7 +555,7 @@ fn stays_within(subquery: &Expr, side: &Outer, other: &Outer) -> Result<bool> {
 }
 
 /// Makes the columns of `schema` outer references.
-fn as_references(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+pub fn as_references(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     replace(expr, |part| {
         let column = part.try_as_col()?;
         let field = schema.field(schema.maybe_index_of_column(column)?);

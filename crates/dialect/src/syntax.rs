@@ -1,9 +1,11 @@
 //! Respells what DataFusion's SQL planner would refuse or misread, and hooks into that planner.
 
 mod arrays;
+mod borrowed;
 mod exprs;
 mod grouping_sets;
 mod hooks;
+mod json;
 mod macros;
 mod pattern;
 mod rows;
@@ -23,12 +25,20 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
 
 pub use self::arrays::without_dimensions;
-pub use self::exprs::{beyond_decimals, call, typed_as};
+pub use self::borrowed::AGGREGATES as BORROWED_AGGREGATES;
+pub use self::exprs::{beyond_decimals, binary, call, typed_as};
 pub use self::hooks::Hooks;
 pub use self::hooks::precision_and_scale;
+<<<<<<< main
 pub use self::macros::{
     MOST_DIMENSIONS, inner_arrays, macro_names, yields_rows as is_row_function,
 };
+||||||| base
+pub use self::macros::{MOST_DIMENSIONS, inner_arrays, macro_names};
+=======
+pub use self::json::{ROW_OR_VALUE, builds_json};
+pub use self::macros::{MOST_DIMENSIONS, inner_arrays, macro_names};
+>>>>>>> growth
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};
 pub use self::with_names::{
@@ -72,7 +82,7 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
         tables::as_unnest(table, self.series);
-        ControlFlow::Continue(())
+        flow(tables::scalar_as_row(table))
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {

@@ -6,51 +6,61 @@
 //! - A view that names anything which its reader may not read goes behind a
 //!   [barrier](crate::barrier), and its errors are concealed.
 //!
-//! This module finds the views in the syntax tree, and [`sealed`] plans them.
+//! [`resolve`] finds the tables and views in the syntax tree, and [`sealed`] plans the views.
 
 mod columns;
+<<<<<<< main
 mod earlier;
+||||||| base
+=======
+mod resolve;
+>>>>>>> growth
 mod sealed;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{
-    self, Ident, ObjectName, Query, TableAlias, TableFactor, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, ObjectName, Query, TableFactor, VisitorMut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::{VisitMut, visit_relations};
 
+<<<<<<< main
 pub use self::earlier::{keep_names_and_types, nest_after_natural_joins};
+||||||| base
+=======
+pub(crate) use self::columns::check_granted;
+pub use self::resolve::{Found, Meaning, Relations, UsedRelations};
+>>>>>>> growth
 pub use self::sealed::{SealedViews, plan_behind};
-use crate::barrier::conceal;
-use crate::limits;
-use crate::names::{folded, numbered};
+use crate::names::folded;
 use crate::parse::parse_unlocated;
 use crate::syntax::name_with_queries_within;
 
 /// The schema of the tables that stand for views. No statement may name it.
 const STAND_INS: &str = "__views";
 
-pub enum Definition {
-    /// One of `pg_catalog`'s. It hides nothing, and is written out in its reader's query.
-    BuiltIn(&'static str),
-    Stored(StoredView),
-}
-
 #[derive(PartialEq)]
 pub struct StoredView {
     pub query: String,
     pub columns: SchemaRef,
+<<<<<<< main
     /// The columns that each relation in the query had when the view was made, each with its type.
     /// That is `Null` if it had none yet.
     pub reads: BTreeMap<String, Vec<(String, String)>>,
+||||||| base
+    /// The columns that each relation in the query had when the view was made.
+    pub reads: BTreeMap<String, Vec<String>>,
+=======
+    /// The columns that each relation in the query had when the view was made, by its full name now.
+    pub reads: BTreeMap<String, Vec<ReadColumn>>,
+>>>>>>> growth
 }
 
+<<<<<<< main
 /// What a name in `FROM` means, given its schema if one is written.
 pub trait Relations {
     fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition>;
@@ -107,6 +117,67 @@ impl UsedViews {
     pub fn queries(&mut self) -> impl Iterator<Item = (&mut Box<Query>, bool)> {
         self.0.iter_mut().map(|it| (&mut it.query, it.is_hidden))
     }
+||||||| base
+/// What a name in `FROM` means, given its schema if one is written.
+pub trait Relations {
+    fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition>;
+    /// False in doubt, and so for a name that means nothing.
+    fn is_readable(&self, schema: Option<&str>, name: &str) -> bool;
+}
+
+/// The views that a query reads, at any depth. Each comes after those that it reads.
+#[derive(Default, PartialEq)]
+pub struct UsedViews(Vec<Use>);
+
+#[derive(PartialEq)]
+struct Use {
+    name: String,
+    /// Its name among the [`STAND_INS`].
+    stand_in: String,
+    view: StoredView,
+    query: Box<Query>,
+    /// It names something that the reader may not read.
+    hides: bool,
+    /// It or a view around it hides.
+    is_hidden: bool,
+}
+
+impl UsedViews {
+    /// Puts a stand-in in the place of each view in `query`.
+    pub fn of(query: &mut Query, relations: &dyn Relations) -> Result<Self> {
+        let search = visit_relations(query, |name| match table_name(name) {
+            Some((schema, _)) if schema.as_deref() == Some(STAND_INS) => {
+                let message = format!("relation \"{name}\" does not exist");
+                ControlFlow::Break(Error::new(SqlState::UNDEFINED_TABLE, message))
+            }
+            _ => ControlFlow::Continue(()),
+        });
+        search.break_value().map_or(Ok(()), Err)?;
+        let search = visit_relations(query, |name| match definition(name, relations) {
+            Some(_) => ControlFlow::Break(()),
+            None => ControlFlow::Continue(()),
+        });
+        if search.is_continue() {
+            return Ok(Self::default());
+        }
+        let mut finder = Finder::new(relations);
+        name_with_queries_within(query, 0)?;
+        finder.replace_views(query)?;
+        Ok(Self(finder.uses))
+    }
+
+    /// Their queries, each with whether it is hidden from the reader.
+    pub fn queries(&mut self) -> impl Iterator<Item = (&mut Box<Query>, bool)> {
+        self.0.iter_mut().map(|it| (&mut it.query, it.is_hidden))
+    }
+=======
+#[derive(Clone, Debug, PartialEq)]
+pub struct ReadColumn {
+    /// Its name when the view was made.
+    pub then: String,
+    /// `None` if it has been dropped.
+    pub now: Option<String>,
+>>>>>>> growth
 }
 
 /// The schema, if one is written, and the name of a table of this database.
@@ -117,7 +188,22 @@ pub fn table_name(name: &ObjectName) -> Option<(Option<String>, String)> {
     parts.iter().all(|database| database == crate::CATALOG).then_some((schema, table))
 }
 
-/// The tables and views of `public` that a view's query names itself.
+/// The tables, views and table functions in a query, as they are written.
+pub fn written_relations(mut query: Box<Query>) -> Vec<ObjectName> {
+    // Planning reports any error.
+    let (with, mut names) = (name_with_queries_within(&mut query, 0).unwrap_or_default(), vec![]);
+    let _ = visit_relations(&query, |name| {
+        names.extend((!is_among(name, &with)).then(|| name.clone()));
+        ControlFlow::<()>::Continue(())
+    });
+    names
+}
+
+fn is_among(name: &ObjectName, with_queries: &[String]) -> bool {
+    matches!(table_name(name), Some((None, name)) if with_queries.contains(&name))
+}
+
+/// The relations that the view of an earlier version names itself. All were in `public`.
 pub fn relations_of_view(sql: &str) -> Result<Vec<String>> {
     let mut query = parse_view(sql)?;
     let with = name_with_queries_within(&mut query, 0)?;
@@ -173,7 +259,7 @@ fn relations_in(query: &mut Query, with: &[String]) -> Vec<ObjectName> {
 
     let mut names = Names(vec![]);
     let _ = query.visit(&mut names);
-    names.0.retain(|it| !matches!(table_name(it), Some((None, name)) if with.contains(&name)));
+    names.0.retain(|it| !is_among(it, with));
     names.0
 }
 
@@ -184,114 +270,4 @@ fn parse_view(sql: &str) -> Result<Box<Query>> {
         return Ok(query);
     }
     Err(Error::internal("a view holds no query"))
-}
-
-fn definition(name: &ObjectName, relations: &dyn Relations) -> Option<(String, Definition)> {
-    let (schema, name) = table_name(name)?;
-    relations.view(schema.as_deref(), &name).map(|view| (name, view))
-}
-
-struct Finder<'a> {
-    relations: &'a dyn Relations,
-    uses: Vec<Use>,
-    /// The views that are being searched, outermost first, each with whether it is hidden.
-    enclosing: Vec<(String, bool)>,
-    /// The stand-ins that serve every use of a view, by its name and whether it is in a hidden one.
-    reusable: HashMap<(String, bool), String>,
-    /// How many tables and `SELECT`s are behind each stand-in.
-    sizes: HashMap<String, usize>,
-    parsed: usize,
-    /// How many `WITH` queries and samples have been met. Each use of a view needs its own.
-    draws: usize,
-}
-
-impl<'a> Finder<'a> {
-    fn new(relations: &'a dyn Relations) -> Self {
-        let (uses, enclosing, reusable, sizes) = Default::default();
-        Self { relations, uses, enclosing, reusable, sizes, parsed: 0, draws: 0 }
-    }
-
-    /// The `WITH` queries must have their own names, so that none is taken for a view. Returns the
-    /// query's size.
-    fn replace_views(&mut self, query: &mut Query) -> Result<usize> {
-        query.visit(self).break_value().map_or(Ok(()), Err)?;
-        limits::check_with_views(query, &self.sizes)
-    }
-
-    /// Also returns the names of its `WITH` queries, which no other query of the statement has.
-    fn parse(&mut self, sql: &str) -> Result<(Box<Query>, Vec<String>)> {
-        self.parsed += 1;
-        limits::check_views(self.parsed, self.enclosing.len())?;
-        let mut query = parse_view(sql)?;
-        let with = name_with_queries_within(&mut query, self.parsed)?;
-        self.draws += with.len();
-        Ok((query, with))
-    }
-
-    fn stand_in(&mut self, name: &str, view: StoredView) -> Result<String> {
-        if self.enclosing.iter().any(|(enclosing, _)| enclosing == name) {
-            let message = format!("view \"{name}\" is defined in terms of itself");
-            return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
-        }
-        let is_in_hidden = self.enclosing.last().is_some_and(|(_, is_hidden)| *is_hidden);
-        if let Some(stand_in) = self.reusable.get(&(name.into(), is_in_hidden)) {
-            return Ok(stand_in.clone());
-        }
-        let draws_before = self.draws;
-        let (mut query, with) = self.parse(&view.query)?;
-        let hides = !relations_in(&mut query, &with).iter().all(|relation| {
-            table_name(relation)
-                .is_some_and(|(schema, name)| self.relations.is_readable(schema.as_deref(), &name))
-        });
-        let is_hidden = hides || is_in_hidden;
-        self.enclosing.push((name.into(), is_hidden));
-        let size = self.replace_views(&mut query);
-        self.enclosing.pop();
-        let size =
-            size.map_err(|it| if hides && !is_in_hidden { conceal(it, None) } else { it })?;
-
-        let stand_in = numbered(name, self.uses.len() + 1);
-        self.sizes.insert(stand_in.clone(), size);
-        if self.draws == draws_before {
-            self.reusable.insert((name.into(), is_in_hidden), stand_in.clone());
-        }
-        let name = name.into();
-        self.uses.push(Use { name, stand_in: stand_in.clone(), view, query, hides, is_hidden });
-        Ok(stand_in)
-    }
-
-    fn replace(&mut self, table: &mut TableFactor) -> Result<()> {
-        let TableFactor::Table { name, alias, args: None, sample, .. } = table else {
-            return Ok(());
-        };
-        self.draws += usize::from(sample.is_some());
-        let Some((own, definition)) = definition(name, self.relations) else { return Ok(()) };
-        let quoted = |name: &str| Ident::with_quote('"', name);
-        alias.get_or_insert(TableAlias {
-            explicit: true,
-            name: quoted(&own),
-            columns: vec![],
-            at: None,
-        });
-        match definition {
-            Definition::Stored(view) => {
-                *name = vec![quoted(STAND_INS), quoted(&self.stand_in(&own, view)?)].into();
-            }
-            Definition::BuiltIn(sql) => {
-                let (mut subquery, _) = self.parse(sql)?;
-                self.replace_views(&mut subquery)?;
-                let (alias, sample) = (alias.take(), sample.take());
-                *table = TableFactor::Derived { lateral: false, subquery, alias, sample };
-            }
-        }
-        Ok(())
-    }
-}
-
-impl VisitorMut for Finder<'_> {
-    type Break = Error;
-
-    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
-        self.replace(table).map_or_else(ControlFlow::Break, ControlFlow::Continue)
-    }
 }

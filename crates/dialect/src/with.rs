@@ -177,6 +177,47 @@ pub fn marked(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
     project(marked, values.map(|(value, name)| named(value, &name)).collect())
 }
 
+/// `plan`, ready to become a part of an `other` that was bound apart from it. Their `WITH` queries may have
+/// equal names, under which one would be computed for both.
+///
+/// With `shares_with`, both had one `WITH` clause. It fails if both read one of its queries that can vary.
+pub fn apart_from(
+    plan: LogicalPlan,
+    other: &LogicalPlan,
+    shares_with: bool,
+) -> Result<LogicalPlan> {
+    let varying = |node: &LogicalPlan| match node {
+        LogicalPlan::SubqueryAlias(it)
+            if shares_with && (can_vary(node) || can_vary(&it.input)) =>
+        {
+            Some(it.alias.clone())
+        }
+        _ => None,
+    };
+    let mut in_other = HashSet::new();
+    other.apply_with_subqueries_dyn(&mut |node| {
+        in_other.extend(varying(node));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let renamed = plan.transform_up_with_subqueries_dyn(&mut |node| {
+        if varying(&node).is_some_and(|name| in_other.contains(&name)) {
+            return not_impl_err!(
+                "a WITH query whose rows can vary cannot be read both by INSERT and by its ON CONFLICT or RETURNING"
+            );
+        }
+        let Some(name) = computed_once(&node) else { return Ok(Transformed::no(node)) };
+        let renamed = marked(node.inputs()[0].clone(), &format!("{MARK}apart_{name}"))?;
+        let values = columns(renamed.schema()).into_iter().zip(node.schema().columns());
+        project(renamed, values.map(|(value, name)| named(value, &name)).collect()).map(Transformed::yes)
+    });
+    Ok(renamed?.data)
+}
+
+/// For a plan that no statement has written. No query of a statement can have its `name`.
+pub fn compute_once(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+    marked(plan, &format!("{MARK}{name}"))
+}
+
 fn unrepeatable<T>() -> Result<T> {
     not_impl_err!("a recursive step cannot read rows twice that may come out differently each time")
 }
@@ -249,6 +290,7 @@ const SEE_ORDER: &[&str] = &["array_agg", "first_value", "last_value", "nth_valu
 
 fn is_unsteady(expr: &Expr) -> bool {
     expr.is_volatile_node()
+        || crate::functions::first_match::is_first_match(expr)
         || matches!(expr, Expr::AggregateFunction(call) if SEE_ORDER.contains(&call.func.name()))
 }
 

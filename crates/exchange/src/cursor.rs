@@ -3,49 +3,36 @@
 //! Every output is found, and its rows checked against the manifest's, before any row is yielded.
 //! From then on the cursor holds the outputs, so a discard cannot cut it short.
 
-use std::borrow::Borrow;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
-use arrow::error::ArrowError;
-use datafusion::common::Result;
-use pivotwell_protocol::{AttemptId, Error, ExchangeId, Failure, Selection};
+use pivotwell_protocol::{AttemptId, ExchangeId, Failure, Selection};
+use pivotwell_runtime::hash::hash_rows;
 
 use super::disk::DiskRun;
-use super::flat;
-use super::merge::BATCH;
-use super::packed::{Packed, unpack};
-use super::run::{Run, share};
-use super::store::{OutputStore, Place, StoredOutput};
+use super::merge::{BATCH, rewrite};
+use super::packed::{Packed, Stretch};
+use super::run::{Located, Run};
+use super::store::{OutputStore, Place, RunList, StoredOutput};
 use super::wire::{Request, broken};
-use pivotwell_runtime::batch::{batch_of, cast_strictly};
 
-/// Smaller stretches are unpacked together, since a batch for each would cost more than its rows.
-const GATHERED_BYTES: usize = 16 << 10;
-/// Each keeps a whole block or run alive meanwhile.
-const MOST_GATHERED: usize = 32;
-
-/// Some rows of a run in memory, or of a block that was read from disk.
-type Stretch = (Arc<dyn Borrow<Run> + Send + Sync>, Range<usize>);
-
-/// Yields stretches of flat rows, some of them empty, in the order in which they are stored.
+/// Yields stretches of rows, some of them empty, in the order in which they are stored.
 pub(super) struct Cursor {
     holder: String,
     /// The wanted columns, as they were written.
     schema: SchemaRef,
-    flat: SchemaRef,
-    /// Any one of the outputs. All are packed alike.
-    model: Option<Arc<StoredOutput>>,
     outputs: VecDeque<Wanted>,
     /// These four say where the walk is in the first of `outputs`.
+    runs: Option<Arc<RunList>>,
     next_run: usize,
     blocks: Option<(Arc<DiskRun>, File, Range<usize>)>,
-    unread: Option<Stretch>,
-    unfiltered: Option<RecordBatch>,
+    /// Each with whether it may have rows outside the selected buckets.
+    found: VecDeque<(Stretch, bool)>,
 }
 
 struct Wanted {
@@ -53,7 +40,7 @@ struct Wanted {
     attempt: AttemptId,
     output: Arc<StoredOutput>,
     selection: Selection,
-    columns: Vec<usize>,
+    columns: Arc<[usize]>,
 }
 
 impl Cursor {
@@ -89,14 +76,12 @@ impl Cursor {
         };
         Ok(Self {
             holder: request.holder.clone(),
-            flat: flat::schema(&schema),
             schema: Arc::new(schema),
-            model: outputs.front().map(|first| Arc::clone(&first.output)),
             outputs,
+            runs: None,
             next_run: 0,
             blocks: None,
-            unread: None,
-            unfiltered: None,
+            found: VecDeque::new(),
         })
     }
 
@@ -104,129 +89,133 @@ impl Cursor {
         &self.schema
     }
 
-    /// Rows that it has yielded, as they are sent.
-    pub fn pack(&self, rows: RecordBatch) -> Result<Packed, ArrowError> {
-        match &self.model {
-            Some(output) => output.pack(rows),
-            None => Ok(Packed::plain(rows)),
+    /// How many outputs have not been walked to their end.
+    pub fn outputs_left(&self) -> usize {
+        self.outputs.len()
+    }
+
+    /// The next rows. At the end of each output it is `None` once.
+    pub fn next_of_output(&mut self) -> Result<Option<Stretch>, Failure> {
+        if !self.outputs.is_empty()
+            && let Some(rows) = self.step()?
+        {
+            return Ok(Some(rows));
         }
+        self.outputs.pop_front();
+        (self.runs, self.next_run) = (None, 0);
+        Ok(None)
     }
 
     /// The next rows of the first output, or `None` at its end.
-    fn step(&mut self) -> Result<Option<RecordBatch>, Failure> {
-        let Selection::Shares { shares, of, .. } = self.outputs[0].selection.clone() else {
-            return self.next_rows(self.outputs[0].columns.clone());
-        };
-        if self.unfiltered.is_none() {
-            let all = 0..self.outputs[0].output.stored.fields().len();
-            self.unfiltered = self.next_rows(all.collect())?;
+    fn step(&mut self) -> Result<Option<Stretch>, Failure> {
+        while self.found.is_empty() && self.find_more()? {}
+        let Some((mut rest, has_others)) = self.found.pop_front() else { return Ok(None) };
+        let wanted = &self.outputs[0];
+        if !has_others && !matches!(wanted.selection, Selection::Shares { .. }) {
+            return Ok(Some(rest));
         }
-        let Some(rows) = self.unfiltered.take() else { return Ok(None) };
-        let (count, _) = BATCH.fit(&rows, 0);
-        let rest = rows.slice(count, rows.num_rows() - count);
-        self.unfiltered = Some(rest).filter(|rest| rest.num_rows() > 0);
-        let wanted = share(&rows.slice(0, count), &self.outputs[0].columns, &shares, of);
-        wanted.map(Some).map_err(broken)
-    }
-
-    fn next_rows(&mut self, columns: Vec<usize>) -> Result<Option<RecordBatch>, Failure> {
-        let stretches = self.gather()?;
-        let stretches: Vec<_> =
-            stretches.iter().map(|(run, rows)| (&(**run).borrow().rows, rows.clone())).collect();
-        let schema = Arc::new(self.outputs[0].output.stored.project(&columns).map_err(broken)?);
-        let rows =
-            (!stretches.is_empty()).then(|| unpack(&stretches, columns.into_iter(), &schema));
-        rows.transpose().map_err(broken)
-    }
-
-    /// One large stretch of the first output, or several small ones. None is empty.
-    fn gather(&mut self) -> Result<Vec<Stretch>, Failure> {
-        let (mut stretches, mut bytes) = (Vec::new(), 0);
-        while bytes < GATHERED_BYTES
-            && stretches.len() < MOST_GATHERED
-            && let Some((run, mut rows)) = self.next_stretch()?
-        {
-            let packed = &(*run).borrow().rows;
-            if !packed.is_plain() && rows.len() > BATCH.rows {
-                self.unread = Some((Arc::clone(&run), rows.start + BATCH.rows..rows.end));
-                rows.end = rows.start + BATCH.rows;
-            }
-            let own = packed.unpacked_bytes(rows.clone());
-            if own > GATHERED_BYTES && !stretches.is_empty() && self.unread.is_none() {
-                self.unread = Some((run, rows));
-                break;
-            }
-            bytes += own;
-            stretches.extend((!rows.is_empty()).then_some((run, rows)));
+        rest.columns = (0..rest.packed().columns.len()).collect();
+        let rows = rest.split_to(BATCH.fit(rest.rows.len(), |rows| rest.unpacked_bytes(rows)).0);
+        if !rest.rows.is_empty() {
+            self.found.push_front((rest, has_others));
         }
-        Ok(stretches)
+        rewrite(&[rows], |rows| Ok(wanted.sift(&rows, has_others)?)).map(Some).map_err(broken)
     }
 
-    fn next_stretch(&mut self) -> Result<Option<Stretch>, Failure> {
-        let Wanted { exchange, attempt, output, selection, .. } = &self.outputs[0];
+    /// Looks in the next run or block of the first output. Returns false if there is none.
+    fn find_more(&mut self) -> Result<bool, Failure> {
+        let wanted @ Wanted { exchange, attempt, output, selection, .. } = &self.outputs[0];
         let unreadable = |cause: &dyn std::fmt::Display| Failure::Unreadable {
             exchange: *exchange,
             attempt: *attempt,
             holder: self.holder.clone(),
             reason: format!("its file is damaged: {cause}"),
         };
-        if self.unread.is_some() {
-            return Ok(self.unread.take());
-        }
-        let run: Arc<dyn Borrow<Run> + Send + Sync> = loop {
-            if let Some((run, file, blocks)) = &mut self.blocks
-                && let Some(block) = blocks.next()
-            {
-                break Arc::new(run.read(file, block, &output.stored).map_err(|e| unreadable(&e))?);
+        let prefixes = &selection.buckets().prefixes;
+        if let Some((run, file, blocks)) = &mut self.blocks
+            && let Some(block) = blocks.next()
+        {
+            let pages = run.read(file, block, prefixes, &output.stored);
+            for page in pages.map_err(|e| unreadable(&e))?.into_iter().map(Arc::new) {
+                wanted.find_in(&page, page.clone(), &mut self.found).map_err(broken)?;
             }
-            self.blocks = None;
-            let place = output.runs.lock().get(self.next_run).cloned();
-            self.next_run += 1;
-            match place {
-                None => return Ok(None),
-                Some(Place::Memory(held)) => break held,
-                Some(Place::Disk(run)) => {
-                    let blocks = run.locate(selection);
-                    if !blocks.is_empty() {
-                        let file = run.open().map_err(|e| unreadable(&e))?;
-                        self.blocks = Some((run, file, blocks));
-                    }
+            return Ok(true);
+        }
+        self.blocks = None;
+        match self.runs.get_or_insert_with(|| output.runs()).next_run(&mut self.next_run, prefixes)
+        {
+            None => return Ok(false),
+            Some(Place::Memory(held)) => {
+                wanted.find_in(&held.run, held.clone(), &mut self.found).map_err(broken)?
+            }
+            Some(Place::Disk(run)) => {
+                let blocks = run.locate(selection);
+                if !blocks.is_empty() {
+                    let file = run.open().map_err(|e| unreadable(&e))?;
+                    self.blocks = Some((run, file, blocks));
                 }
             }
-        };
-        let rows = (*run).borrow().locate(selection, output.order.as_ref()).map_err(broken)?;
-        Ok(Some((run, rows)))
+        }
+        Ok(true)
+    }
+}
+
+impl Wanted {
+    /// Appends the stretches of `run`, which `source` keeps alive, that may have selected rows.
+    fn find_in(
+        &self,
+        run: &Run,
+        source: Arc<dyn AsRef<Packed> + Send + Sync>,
+        found: &mut VecDeque<(Stretch, bool)>,
+    ) -> datafusion::common::Result<()> {
+        let Located { rows, certain } = run.locate(&self.selection, self.output.order.as_ref())?;
+        let (before, after) = (rows.start..certain.start, certain.end..rows.end);
+        for (rows, has_others) in [(before, true), (certain, false), (after, true)] {
+            if !rows.is_empty() {
+                let (source, columns) = (source.clone(), self.columns.clone());
+                found.push_back((Stretch { source, columns, rows }, has_others));
+            }
+        }
+        Ok(())
+    }
+
+    /// The wanted columns of the selected ones among `rows`, which have all stored columns.
+    fn sift(
+        &self,
+        rows: &RecordBatch,
+        has_others: bool,
+    ) -> datafusion::common::Result<RecordBatch> {
+        let (mut kept, mut hashes) = (vec![true; rows.num_rows()], Vec::new());
+        if has_others {
+            let buckets = self.selection.buckets();
+            hash_rows(rows.project(&self.output.keys)?.columns(), kept.len(), &mut hashes)?;
+            kept.iter_mut().zip(&hashes).for_each(|(kept, &hash)| *kept = buckets.has_hash(hash));
+        }
+        if let Selection::Shares { shares, of, .. } = &self.selection {
+            // A row's share depends on all its columns, and not on those that a reader wants.
+            hash_rows(
+                &rows.columns()[..self.output.schema.fields().len()],
+                kept.len(),
+                &mut hashes,
+            )?;
+            let share = |hash: &u64| (hash % u64::from(*of).max(1)) as u32;
+            kept.iter_mut()
+                .zip(&hashes)
+                .for_each(|(kept, hash)| *kept &= shares.contains(&share(hash)));
+        }
+        Ok(filter_record_batch(&rows.project(&self.columns)?, &BooleanArray::from(kept))?)
     }
 }
 
 impl Iterator for Cursor {
-    type Item = Result<RecordBatch, Failure>;
+    type Item = Result<Stretch, Failure>;
 
     fn next(&mut self) -> Option<Self::Item> {
         while !self.outputs.is_empty() {
-            if let Some(rows) = self.step().transpose() {
-                return Some(rows.and_then(|rows| conform(rows, &self.flat)));
+            if let Some(rows) = self.next_of_output().transpose() {
+                return Some(rows);
             }
-            self.outputs.pop_front();
-            self.next_run = 0;
         }
         None
     }
-}
-
-/// Gives flat `rows` the schema `flat`. Only nested types may differ, as their field names do.
-pub(super) fn conform(rows: RecordBatch, flat: &SchemaRef) -> Result<RecordBatch, Failure> {
-    if rows.schema_ref() == flat {
-        return Ok(rows);
-    }
-    let columns = rows.columns().iter().zip(flat.fields()).map(|(column, field)| {
-        let (written, read) = (column.data_type(), field.data_type());
-        if written != read && !(written.is_nested() && read.is_nested()) {
-            let name = field.name();
-            let message = format!("{name} was written as {written} and is read as {read}");
-            return Err(Failure::Query(Error::internal(message)));
-        }
-        cast_strictly(column, read).map_err(broken)
-    });
-    batch_of(flat.clone(), columns.collect::<Result<_, _>>()?, rows.num_rows()).map_err(broken)
 }

@@ -6,30 +6,28 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, GenericByteArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN,
-    NullBufferBuilder, RecordBatch, StringArray, UInt32Array,
+    Array, ArrayRef, AsArray, GenericByteArray, GenericByteViewArray, RecordBatch, StringArray,
+    UInt32Array,
 };
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{
-    BinaryType, BinaryViewType, ByteArrayType, ByteViewType, DataType, Field, FieldRef, Schema,
-    SchemaRef, StringViewType, Utf8Type,
+    BinaryType, ByteArrayType, ByteViewType, DataType, Field, FieldRef, Schema, SchemaRef, Utf8Type,
 };
 use arrow::error::ArrowError;
 
 use super::size::array_bytes;
 use pivotwell_runtime::batch::{batch_of, cast_strictly};
+use pivotwell_runtime::views::INLINE_BYTES;
 
 type Result<T> = std::result::Result<T, ArrowError>;
-
-const INLINE_BYTES: usize = MAX_INLINE_VIEW_LEN as usize;
 
 pub(super) fn schema(schema: &Schema) -> SchemaRef {
     let flat = |field: &FieldRef| Field::new(field.name(), data_type(field.data_type()), true);
     Arc::new(Schema::new(schema.fields().iter().map(flat).collect::<Vec<_>>()))
 }
 
-fn data_type(data_type: &DataType) -> DataType {
+pub(super) fn data_type(data_type: &DataType) -> DataType {
     let flat = |field: &FieldRef| {
         Arc::new(Field::clone(field).with_data_type(self::data_type(field.data_type())))
     };
@@ -64,18 +62,18 @@ pub(super) fn flatten(array: &ArrayRef, flat: &DataType) -> Result<ArrayRef> {
     }
 }
 
-/// The rows of the flat `pieces` as one batch of `schema`, in buffers of its own.
-pub(super) fn restore(pieces: &[RecordBatch], schema: &SchemaRef) -> Result<RecordBatch> {
-    let rows = pieces.iter().map(RecordBatch::num_rows).sum();
-    let columns = schema.fields().iter().enumerate().map(|(index, field)| {
-        let arrays: Vec<_> = pieces.iter().map(|piece| piece.column(index).as_ref()).collect();
-        match field.data_type() {
-            DataType::Utf8View => to_views::<Utf8Type, StringViewType>(&arrays, rows),
-            DataType::BinaryView => to_views::<BinaryType, BinaryViewType>(&arrays, rows),
-            wanted => cast_strictly(&copy(&arrays)?, wanted),
-        }
-    });
-    batch_of(schema.clone(), columns.collect::<Result<_>>()?, rows)
+/// The type in which operators hold values of the type `flat`.
+pub(super) fn viewed(flat: &DataType) -> DataType {
+    match flat {
+        DataType::Utf8 => DataType::Utf8View,
+        DataType::Binary => DataType::BinaryView,
+        other => other.clone(),
+    }
+}
+
+pub(super) fn viewed_schema(flat: &Schema) -> SchemaRef {
+    let field = |flat: &FieldRef| Field::new(flat.name(), viewed(flat.data_type()), true);
+    Arc::new(Schema::new(flat.fields().iter().map(field).collect::<Vec<_>>()))
 }
 
 /// The same rows under the names and types of `schema`, in the same buffers where that can be.
@@ -150,46 +148,6 @@ where
     Ok(Arc::new(unsafe {
         let offsets = OffsetBuffer::new_unchecked(offsets.into());
         GenericByteArray::<F>::new_unchecked(offsets, data.into(), nulls)
-    }))
-}
-
-fn to_views<F, V>(arrays: &[&dyn Array], rows: usize) -> Result<ArrayRef>
-where
-    F: ByteArrayType<Offset = i32, Native = V::Native>,
-    V: ByteViewType,
-{
-    let arrays = || arrays.iter().map(|array| array.as_bytes::<F>());
-    let long = |ends: &[i32]| Some((ends[1] - ends[0]) as usize).filter(|&n| n > INLINE_BYTES);
-    let total: usize = arrays()
-        .map(|array| array.offsets().windows(2).map(|ends| long(ends).unwrap_or(0)).sum::<usize>())
-        .sum();
-    i32::try_from(total).map_err(|_| ArrowError::OffsetOverflowError(total))?;
-
-    let mut data = Vec::with_capacity(total);
-    let mut views = Vec::with_capacity(rows);
-    let mut nulls = NullBufferBuilder::new(rows);
-    for array in arrays() {
-        let values = array.value_data();
-        views.extend(array.offsets().windows(2).map(|ends| {
-            let (start, length) = (ends[0] as usize, (ends[1] - ends[0]) as usize);
-            let word = word_at(values, start);
-            if length <= INLINE_BYTES {
-                return (word & ((1 << (8 * length)) - 1)) << 32 | length as u128;
-            }
-            let view = (data.len() as u128) << 96 | u128::from(word as u32) << 32 | length as u128;
-            data.extend_from_slice(&values[start..][..length]);
-            view
-        }));
-        match array.nulls() {
-            Some(own) => nulls.append_buffer(own),
-            None => nulls.append_n_non_nulls(array.len()),
-        }
-    }
-    let buffers: Vec<Buffer> = if data.is_empty() { vec![] } else { vec![data.into()] };
-    // SAFETY: each view holds, or points in buffer 0 to, one whole value of an array of the same
-    // native type, with the right prefix and zeros after a short value.
-    Ok(Arc::new(unsafe {
-        GenericByteViewArray::<V>::new_unchecked(views.into(), buffers, nulls.finish())
     }))
 }
 

@@ -1,19 +1,14 @@
-//! The checksummed unit of the wire and the disk: an Arrow IPC message with a note of ours.
+//! The checksummed unit of the wire and the disk: a note, and often a schema or a page.
 //!
 //! The checksum is seeded with the frame's position, so a frame that is intact but missing,
 //! repeated or out of place is caught too.
 
-use std::collections::HashMap;
 use std::io::Write;
 
-use arrow::array::RecordBatch;
-use arrow::buffer::Buffer;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 use arrow::ipc::convert::try_schema_from_flatbuffer_bytes;
-use arrow::ipc::reader::read_record_batch;
 use arrow::ipc::writer::{DictionaryTracker, EncodedData, IpcDataGenerator, IpcWriteOptions};
-use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::{Buf, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -22,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 type Result<T> = std::result::Result<T, ArrowError>;
 
 /// Enough for every Arrow type, so that a stored body is decoded where it lies.
-const ALIGNMENT: usize = 16;
+pub(super) const ALIGNMENT: usize = 16;
 
 /// Its three parts are those of a Flight message.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -47,22 +42,6 @@ impl Frame {
         Self::seal(position, note, message)
     }
 
-    /// `rows` must be flat.
-    pub(super) fn of_rows(
-        position: u64,
-        note: &impl Serialize,
-        rows: &RecordBatch,
-    ) -> Result<Self> {
-        let options = IpcWriteOptions::try_new(ALIGNMENT, false, MetadataVersion::V5)?;
-        let (_, message) = IpcDataGenerator::default().encode(
-            rows,
-            &mut DictionaryTracker::new(false),
-            &options,
-            &mut Default::default(),
-        )?;
-        Self::seal(position, note, message)
-    }
-
     /// Bytes that are no Arrow message.
     pub fn of_bytes(position: u64, note: &impl Serialize, body: Bytes) -> Result<Self> {
         Self::of_parts(position, note, Bytes::new(), body)
@@ -72,7 +51,12 @@ impl Frame {
         Self::of_parts(position, note, message.ipc_message.into(), message.arrow_data.into())
     }
 
-    fn of_parts(position: u64, note: &impl Serialize, header: Bytes, body: Bytes) -> Result<Self> {
+    pub(super) fn of_parts(
+        position: u64,
+        note: &impl Serialize,
+        header: Bytes,
+        body: Bytes,
+    ) -> Result<Self> {
         let mut note = postcard::to_stdvec(note).map_err(malformed)?;
         note.extend(checksum(position, [&note, &header, &body]).to_le_bytes());
         Ok(Self { note: note.into(), header, body })
@@ -93,14 +77,6 @@ impl Frame {
 
     pub(super) fn schema(&self) -> Result<Schema> {
         try_schema_from_flatbuffer_bytes(&self.header)
-    }
-
-    pub(super) fn rows(&self, schema: &SchemaRef) -> Result<RecordBatch> {
-        let message = root_as_message(&self.header).map_err(malformed)?;
-        let batch =
-            message.header_as_record_batch().ok_or_else(|| malformed("rows are missing"))?;
-        let (body, schema) = (Buffer::from(self.body.clone()), SchemaRef::clone(schema));
-        read_record_batch(&body, batch, schema, &HashMap::new(), None, &message.version())
     }
 
     /// How many bytes [`Self::write_to`] writes.
@@ -133,6 +109,6 @@ fn checksum(position: u64, parts: [&[u8]; 3]) -> u64 {
     parts.into_iter().fold(position, |seed, part| xxh3_64_with_seed(part, seed))
 }
 
-fn malformed(reason: impl ToString) -> ArrowError {
+pub(super) fn malformed(reason: impl ToString) -> ArrowError {
     ArrowError::IpcError(reason.to_string())
 }

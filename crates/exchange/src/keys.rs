@@ -9,6 +9,8 @@ use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
 use pivotwell_protocol::SortBoundary;
 
+use super::packer::Packer;
+
 type Result<T> = std::result::Result<T, ArrowError>;
 
 const MAX_SAMPLES: usize = 64;
@@ -42,11 +44,12 @@ impl KeyOrder {
         Ok(SortBoundary(self.encode(batch, row..row + 1)?.row(0).data().to_vec()))
     }
 
-    /// The positions of the rows of `batches`, counted through all of them, in key order.
-    pub fn sort(&self, batches: &[RecordBatch], samples: &mut Samples) -> Result<Vec<u32>> {
-        let mut keys = self.converter.empty_rows(batches.iter().map(|b| b.num_rows()).sum(), 0);
-        for batch in batches {
-            let columns: Vec<_> = self.columns.iter().map(|&i| batch.column(i).clone()).collect();
+    /// The positions of the plain `rows` in key order.
+    pub fn sort(&self, rows: &Packer, samples: &mut Samples) -> Result<Vec<u32>> {
+        let mut keys = self.converter.empty_rows(rows.rows(), 0);
+        for piece in 0..rows.plain_pieces(self.columns[0]).len() {
+            let columns: Vec<_> =
+                self.columns.iter().map(|&i| rows.plain_pieces(i)[piece].clone()).collect();
             self.converter.append(&mut keys, &columns)?;
         }
         let key = |row: u32| keys.row(row as usize).data();

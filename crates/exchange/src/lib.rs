@@ -8,7 +8,8 @@
 //!
 //! An output is a list of runs. A run is a few MiB of rows in bucket order or key order, so any
 //! selection is one stretch of each run, and a bucket costs nothing however small it is. Hashed
-//! rows are packed into fewer bytes on the wire, on disk, and in a store that is filling up.
+//! rows are [packed](packed) as they are put in order, and stay so until their reader unpacks them.
+//! For the disk, or for thousands of readers, short runs are first [interleaved](interleave) into long ones.
 //!
 //! A reader yields every row that it was asked for, or ends in
 //! [`Failure::Unreadable`](pivotwell_protocol::Failure::Unreadable). It never ends early.
@@ -18,17 +19,24 @@
 mod bookkeeping;
 mod cursor;
 mod disk;
+mod evict;
 mod flat;
 mod frame;
+mod index;
+mod interleave;
 mod keys;
 mod merge;
 mod numbers;
 mod packed;
+mod packer;
+mod page;
 mod reader;
 mod run;
 mod size;
-mod slow_sources;
+mod sources;
 mod store;
+mod texts;
+mod unpack;
 mod wire;
 mod writer;
 
@@ -37,6 +45,7 @@ pub use flat::retyped;
 pub use frame::Frame;
 pub use reader::{ExchangeReadExec, ExchangeReader, Remote, STREAM_WINDOW_BYTES};
 pub use size::compact_bytes;
+pub use sources::Sources;
 pub use store::OutputStore;
 pub use wire::{Part, Receiver, Reply, Request, ResultDecoder};
 pub use writer::OutputWriter;

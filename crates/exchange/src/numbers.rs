@@ -1,99 +1,169 @@
-//! Integers in as few bits as their neighbours allow, of which any stretch can be read alone.
+//! Bit-packed integers, of which any stretch can be read or copied alone.
 //!
-//! Each is stored as its distance from the least of its group, after a factor that all share is
-//! divided out: times in whole seconds have one. The arithmetic wraps, so any 64 bits come back.
+//! Each is stored as its distance from the least, after a factor that all share is divided out:
+//! times in whole seconds have one. The arithmetic wraps, so any 64 bits come back.
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use arrow::array::BooleanBufferBuilder;
 use serde::{Deserialize, Serialize};
 
 const WORD_BYTES: usize = size_of::<u64>();
 /// A wider number could straddle a word, and so takes a whole one.
-const WIDEST_PACKED: u32 = u64::BITS - u8::BITS;
+const WIDEST_PACKED: usize = 56;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Numbers {
-    factor: i64,
-    group_rows: usize,
-    groups: Vec<Group>,
-    /// Each group begins at a byte, and a spare word follows the last.
-    bits: Bytes,
-}
+/// `i32` or `i64`.
+pub(super) trait Number: Copy + Default + Ord + Into<i64> + TryFrom<i64> {}
+impl Number for i32 {}
+impl Number for i64 {}
 
+/// Says where some numbers lie in a buffer, which has at least a spare word after them.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Group {
+pub(super) struct Numbers {
     least: i64,
-    width: u32,
-}
-
-impl Group {
-    fn of(values: &[i64]) -> Self {
-        let (least, most) =
-            values.iter().fold((i64::MAX, i64::MIN), |span, &it| (span.0.min(it), span.1.max(it)));
-        let width = u64::BITS - most.abs_diff(least).leading_zeros();
-        Self { least, width: if width > WIDEST_PACKED { u64::BITS } else { width } }
-    }
-
-    fn bytes(self, rows: usize) -> usize {
-        (rows * self.width as usize).div_ceil(8)
-    }
-
-    /// `bits` must have a word to spare.
-    fn write(self, values: &[i64], bits: &mut [u8]) {
-        let (mut word, mut filled, mut at) = (0, 0, 0);
-        for value in values {
-            word |= (value.wrapping_sub(self.least) as u64) << filled;
-            bits[at..at + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
-            filled += self.width;
-            at += filled as usize / 8;
-            word = word.unbounded_shr(filled & !7);
-            filled &= 7;
-        }
-    }
+    factor: i64,
+    width: usize,
+    first_bit: usize,
 }
 
 impl Numbers {
-    pub fn pack(mut values: Vec<i64>, group_rows: usize) -> Self {
-        let factor = divide_out_factor(&mut values);
-        let groups: Vec<_> = values.chunks(group_rows).map(Group::of).collect();
-        let pairs = || groups.iter().zip(values.chunks(group_rows));
-        let length = pairs().map(|(group, values)| group.bytes(values.len())).sum::<usize>();
-        let mut bits: Vec<_> = std::iter::repeat_n(0, length + WORD_BYTES).collect();
-        let mut start = 0;
-        for (group, values) in pairs() {
-            group.write(values, &mut bits[start..]);
-            start += group.bytes(values.len());
+    /// Appends `values` to `out` in this `order`. It leaves `values` divided by their factor.
+    pub fn pack<T: Number>(values: &mut [T], order: &[u32], out: &mut Vec<u8>) -> Self {
+        let factor = divide_out_factor(values);
+        let (least, most) = extremes(values);
+        let distance = |row: u32| values[row as usize].into().wrapping_sub(least) as u64;
+        let distances = Self::pack_unsigned(most.abs_diff(least), order, distance, out);
+        Self { least: least.wrapping_mul(factor), factor, ..distances }
+    }
+
+    /// Appends the `number` of each item to `out`. None is above `most`.
+    pub fn pack_unsigned<T: Copy>(
+        most: u64,
+        items: &[T],
+        number: impl Fn(T) -> u64,
+        out: &mut Vec<u8>,
+    ) -> Self {
+        let needed = (u64::BITS - most.leading_zeros()) as usize;
+        let width = if needed > WIDEST_PACKED { 64 } else { needed };
+        let start = out.len();
+        let end = start + (items.len() * width).div_ceil(8);
+        out.resize(end + 2 * WORD_BYTES, 0);
+        match width {
+            0 => {}
+            1..=7 => write::<8, T>(items, number, width, &mut out[start..]),
+            8..=14 => write::<4, T>(items, number, width, &mut out[start..]),
+            15..=28 => write::<2, T>(items, number, width, &mut out[start..]),
+            _ => write::<1, T>(items, number, width, &mut out[start..]),
         }
-        Self { factor, group_rows, groups, bits: bits.into() }
+        out.truncate(end);
+        Self { least: 0, factor: 1, width, first_bit: 8 * start }
+    }
+
+    /// The same numbers, each with `addend` added.
+    pub fn plus(self, addend: i64) -> Self {
+        Self { least: self.least.wrapping_add(addend), ..self }
+    }
+
+    #[inline]
+    pub fn get(self, bytes: &[u8], row: usize) -> i64 {
+        let bit = self.first_bit + row * self.width;
+        self.value(*bytes[bit / 8..].first_chunk().expect("a word is spare"), bit)
     }
 
     /// Appends the numbers at `rows` to `out`.
-    pub fn unpack<T>(&self, rows: &Range<usize>, out: &mut Vec<T>, convert: impl Fn(i64) -> T) {
-        let mut start = 0;
-        for (first, group) in (0..rows.end).step_by(self.group_rows).zip(&self.groups) {
-            let (bits, width) = (&self.bits[start..], group.width as usize);
-            let mask = !u64::MAX.unbounded_shl(group.width);
-            let within = rows.start.saturating_sub(first)..self.group_rows.min(rows.end - first);
-            out.extend(within.map(|row| {
-                let word = bits[row * width / 8..].first_chunk().expect("a word is spare");
-                let distance = u64::from_le_bytes(*word) >> (row * width % 8) & mask;
-                convert(group.least.wrapping_add(distance as i64).wrapping_mul(self.factor))
-            }));
-            start += group.bytes(self.group_rows);
+    pub fn unpack<T: Clone>(
+        self,
+        bytes: &[u8],
+        rows: &Range<usize>,
+        out: &mut Vec<T>,
+        convert: impl Fn(i64) -> T,
+    ) {
+        if self.width == 0 {
+            return out.resize(out.len() + rows.len(), convert(self.least));
+        }
+        assert!(self.bits(rows).end / 8 + WORD_BYTES <= bytes.len(), "a word is spare");
+        let read = |numbers: Self, row: usize| {
+            let bit = numbers.first_bit + row * numbers.width;
+            // SAFETY: `bit` is below the end of the rows' bits, after which a word is spare.
+            let word = unsafe { bytes.as_ptr().add(bit / 8).cast::<[u8; WORD_BYTES]>().read() };
+            convert(numbers.value(word, bit))
+        };
+        // The first arm compiles to a loop without the multiplication.
+        match self.factor {
+            1 => out.extend(rows.clone().map(|row| read(Self { factor: 1, ..self }, row))),
+            _ => out.extend(rows.clone().map(|row| read(self, row))),
         }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bits.len() + size_of_val(self.groups.as_slice())
+    /// Appends the numbers at `rows`, which are all 0 or 1, to `out`.
+    pub fn unpack_bits(self, bytes: &[u8], rows: &Range<usize>, out: &mut BooleanBufferBuilder) {
+        match self.width {
+            0 => out.append_n(rows.len(), self.least != 0),
+            _ => out.append_packed_range(self.bits(rows), bytes),
+        }
+    }
+
+    /// Appends the numbers at `rows` to `out`, still packed.
+    pub fn copy(self, bytes: &[u8], rows: &Range<usize>, out: &mut Vec<u8>) -> Self {
+        let bits = self.bits(rows);
+        let first_bit = 8 * out.len() + bits.start % 8;
+        out.extend_from_slice(&bytes[bits.start / 8..bits.end.div_ceil(8)]);
+        Self { first_bit, ..self }
+    }
+
+    pub fn packed_bytes(self, rows: usize) -> usize {
+        (rows * self.width).div_ceil(8)
+    }
+
+    fn bits(self, rows: &Range<usize>) -> Range<usize> {
+        let bit = |row: usize| self.first_bit.saturating_add(row.saturating_mul(self.width));
+        bit(rows.start)..bit(rows.end)
+    }
+
+    #[inline(always)]
+    fn value(self, word: [u8; WORD_BYTES], bit: usize) -> i64 {
+        let mask = !u64::MAX.unbounded_shl(self.width as u32);
+        let distance = u64::from_le_bytes(word) >> (bit % 8) & mask;
+        self.least.wrapping_add((distance as i64).wrapping_mul(self.factor))
     }
 }
 
+/// The least and the greatest of `values`, or zeros.
+pub(super) fn extremes<T: Number>(values: &[T]) -> (i64, i64) {
+    let first = values.first().copied().unwrap_or_default();
+    let (least, most) =
+        values.iter().fold((first, first), |span, &it| (span.0.min(it), span.1.max(it)));
+    (least.into(), most.into())
+}
+
+/// Joins `AT_ONCE` numbers before each store. `bits` must have two words to spare.
+fn write<const AT_ONCE: usize, T: Copy>(
+    items: &[T],
+    number: impl Fn(T) -> u64,
+    width: usize,
+    bits: &mut [u8],
+) {
+    let join = |items: &[T]| {
+        items.iter().rfold(0_u64, |all, &item| all.wrapping_shl(width as u32) | number(item))
+    };
+    let (groups, rest) = items.as_chunks::<AT_ONCE>();
+    let (mut word, mut filled, mut at) = (0, 0, 0);
+    for group in groups {
+        word |= join(group) << filled;
+        bits[at..at + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
+        filled += AT_ONCE * width;
+        at += filled / 8;
+        word = word.unbounded_shr(filled as u32 & !7);
+        filled &= 7;
+    }
+    bits[at..at + WORD_BYTES].copy_from_slice(&(word | join(rest) << filled).to_le_bytes());
+}
+
 /// Divides the values by their greatest common divisor, and returns that.
-fn divide_out_factor(values: &mut [i64]) -> i64 {
+fn divide_out_factor<T: Number>(values: &mut [T]) -> i64 {
     let (mut divisor, mut unchecked) = (Divisor::new(0), values.iter());
-    while let Some(&other) = unchecked.find(|&&value| !divisor.divides(value)) {
-        let (mut common, mut rest) = (other.unsigned_abs(), divisor.factor as u64);
+    while let Some(&other) = unchecked.find(|&&value| !divisor.divides(value.into())) {
+        let (mut common, mut rest) = (other.into().unsigned_abs(), divisor.factor as u64);
         while rest != 0 {
             (common, rest) = (rest, common % rest);
         }
@@ -102,7 +172,10 @@ fn divide_out_factor(values: &mut [i64]) -> i64 {
             _ => return 1,
         }
     }
-    values.iter_mut().for_each(|value| *value = divisor.quotient(*value));
+    // A quotient fits wherever its multiple did.
+    values.iter_mut().for_each(|value| {
+        *value = divisor.quotient((*value).into()).try_into().unwrap_or_default()
+    });
     divisor.factor
 }
 
@@ -133,6 +206,7 @@ impl Divisor {
 
 #[cfg(test)]
 mod tests {
+    use rand::seq::SliceRandom;
     use rand::{RngExt, SeedableRng};
 
     use super::*;
@@ -145,20 +219,32 @@ mod tests {
             let base = [0, i64::MIN, i64::MAX, random.random()][case as usize % 4];
             let factor = [1, 1, 0, -6, 1_000_000, 1 << 62, i64::MIN][case as usize % 7];
             let draw = |_| base.wrapping_add(random.random::<u64>().unbounded_shr(shift) as i64);
-            let values: Vec<_> = (0..count).map(draw).map(|it| it.wrapping_mul(factor)).collect();
-            let numbers = Numbers::pack(values.clone(), [7, 64, count][case as usize % 3]);
+            let mut given: Vec<_> =
+                (0..count).map(draw).map(|it| it.wrapping_mul(factor)).collect();
+            let mut order: Vec<_> = (0..count as u32).collect();
+            order.shuffle(&mut random);
+            let values: Vec<_> = order.iter().map(|&row| given[row as usize]).collect();
+            let mut bytes = vec![7; 3];
+            let numbers = Numbers::pack(&mut given, &order, &mut bytes);
+            bytes.extend([u8::MAX; WORD_BYTES]);
             let start = random.random_range(0..count);
+            assert_eq!(numbers.get(&bytes, start), values[start]);
             for rows in [0..count, start..random.random_range(start..=count)] {
-                let mut back = Vec::new();
-                numbers.unpack(&rows, &mut back, |it| it);
-                assert_eq!(back, values[rows]);
+                let (mut back, mut copied) = (Vec::new(), vec![7]);
+                numbers.unpack(&bytes, &rows, &mut back, |it| it);
+                let copy = numbers.copy(&bytes, &rows, &mut copied);
+                copied.extend([u8::MAX; WORD_BYTES]);
+                copy.unpack(&copied, &(0..rows.len()), &mut back, |it| it);
+                assert_eq!(back, values[rows].repeat(2));
             }
         }
     }
 
     #[test]
     fn whole_seconds_of_one_day_take_seventeen_bits() {
-        let micros = (0..8000).map(|row| (1_700_000_000 + row * 7919 % 86_400) * 1_000_000);
-        assert_eq!(Numbers::pack(micros.collect(), 8000).bits.len(), 17_000 + WORD_BYTES);
+        let micros = (0..8000_i64).map(|row| (1_700_000_000 + row * 7919 % 86_400) * 1_000_000);
+        let mut bytes = Vec::new();
+        Numbers::pack(&mut Vec::from_iter(micros), &Vec::from_iter(0..8000), &mut bytes);
+        assert_eq!(bytes.len(), 17_000);
     }
 }

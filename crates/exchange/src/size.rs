@@ -12,7 +12,7 @@ pub fn compact_bytes(batch: &RecordBatch) -> usize {
     bytes_of(batch, 0..batch.num_rows())
 }
 
-pub(super) fn bytes_of(batch: &RecordBatch, rows: Range<usize>) -> usize {
+fn bytes_of(batch: &RecordBatch, rows: Range<usize>) -> usize {
     batch.columns().iter().map(|column| array_bytes(column, rows.clone())).sum()
 }
 
@@ -83,11 +83,11 @@ pub(super) struct Limit {
 }
 
 impl Limit {
-    /// How many rows of `batch` fit, counting from `start`, and their bytes.
-    pub fn fit(self, batch: &RecordBatch, start: usize) -> (usize, usize) {
-        let mut count = self.rows.min(batch.num_rows() - start);
+    /// How many of so many `rows` fit, and their bytes, which `measure` gives for a count.
+    pub fn fit(self, rows: usize, measure: impl Fn(usize) -> usize) -> (usize, usize) {
+        let mut count = self.rows.min(rows);
         loop {
-            let bytes = bytes_of(batch, start..start + count);
+            let bytes = measure(count);
             if bytes <= self.bytes || count <= 1 {
                 return (count, bytes);
             }
@@ -96,14 +96,15 @@ impl Limit {
         }
     }
 
-    /// Cuts the rows of `batch` into stretches that fit.
-    pub fn cut(self, batch: &RecordBatch) -> impl Iterator<Item = Range<usize>> {
+    /// Cuts `batch` into slices that fit, each with its bytes.
+    pub fn cut(self, batch: &RecordBatch) -> impl Iterator<Item = (RecordBatch, usize)> {
         let mut start = 0;
         std::iter::from_fn(move || {
             (start < batch.num_rows()).then(|| {
-                let rows = start..start + self.fit(batch, start).0;
-                start = rows.end;
-                rows
+                let measure = |count| bytes_of(batch, start..start + count);
+                let (count, bytes) = self.fit(batch.num_rows() - start, measure);
+                start += count;
+                (batch.slice(start - count, count), bytes)
             })
         })
     }

@@ -4,30 +4,32 @@
 //! takes the entry away, so a writer that finishes afterwards has nowhere to leave anything. Every
 //! run that the store keeps in memory is covered by its reservation.
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+<<<<<<< main
 use arrow::error::ArrowError;
 use datafusion::common::Result;
+||||||| base
+use arrow::error::ArrowError;
+use datafusion::common::{DataFusionError, Result};
+=======
+use datafusion::common::{DataFusionError, Result};
+>>>>>>> growth
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, QueryId, Rows, SqlState};
 
 use super::bookkeeping::{Bookkeeping, Entry};
 use super::disk::{DiskRun, Folder};
 use super::keys::KeyOrder;
-use super::packed::{GROUP_ROWS, Packed};
+use super::packed::Packed;
 use super::run::Run;
 use pivotwell_runtime::disk::Disk;
-
-/// So much of a store is filled with plain runs, which are quicker to write and to read.
-const PLAIN_DIVISOR: usize = 8;
 
 pub(super) type OutputKey = (QueryId, AttemptId, ExchangeId);
 
@@ -44,17 +46,25 @@ struct Shared {
     reservation: Arc<MemoryReservation>,
     memory_limit: usize,
     outputs: Mutex<BTreeMap<OutputKey, Arc<StoredOutput>>>,
+    evicting: Mutex<()>,
 }
 
 pub(super) struct StoredOutput {
     pub query: QueryId,
     /// The columns as they were written, and as they are read.
     pub schema: SchemaRef,
-    /// Their flat types, and after them any sort key that is not among them.
+    /// Their flat types, and after them any key that is not among them.
     pub stored: SchemaRef,
     pub order: Option<KeyOrder>,
-    pub is_hashed: bool,
-    pub runs: Mutex<Vec<Place>>,
+    /// Of a hashed output: where its keys are among the stored columns.
+    pub keys: Vec<usize>,
+    /// See [`step_for`](super::index::step_for).
+    pub step: u32,
+    /// How much of its short runs make a long one. It is 0 for rows in no order, which are read whole.
+    pub long_run_bytes: usize,
+    pub runs: Mutex<Arc<RunList>>,
+    /// The lists that an [eviction](super::evict) has replaced.
+    pub old_lists: Mutex<Vec<Weak<RunList>>>,
     /// Set when the writer finishes.
     pub rows: OnceLock<Rows>,
     pub discarded: AtomicBool,
@@ -63,9 +73,26 @@ pub(super) struct StoredOutput {
 }
 
 impl StoredOutput {
-    /// Flat rows of it, as they are sent or written. Those of a result or a sort stay plain.
-    pub fn pack(&self, rows: RecordBatch) -> Result<Packed, ArrowError> {
-        if self.is_hashed { Packed::of(&rows, GROUP_ROWS) } else { Ok(Packed::plain(rows)) }
+    pub fn add(&self, place: Place) {
+        self.runs.lock().0.lock().push((place.prefixes(), place));
+    }
+
+    pub fn runs(&self) -> Arc<RunList> {
+        self.runs.lock().clone()
+    }
+}
+
+/// Each run with the prefixes that it spans, so that a reader passes over a segment without a visit.
+#[derive(Default)]
+pub(super) struct RunList(pub Mutex<Vec<(Range<u32>, Place)>>);
+
+impl RunList {
+    /// The first run from position `next` on that may have `wanted` prefixes. `next` moves past it.
+    pub fn next_run(&self, next: &mut usize, wanted: &Range<u32>) -> Option<Place> {
+        let runs = self.0.lock();
+        let overlaps = |own: &Range<u32>| own.start < wanted.end && wanted.start < own.end;
+        *next += 1 + runs[*next..].iter().position(|run| overlaps(&run.0))?;
+        Some(runs[*next - 1].1.clone())
     }
 }
 
@@ -75,15 +102,24 @@ pub(super) enum Place {
     Disk(Arc<DiskRun>),
 }
 
+impl Place {
+    pub fn prefixes(&self) -> Range<u32> {
+        match self {
+            Self::Memory(held) => held.run.index.prefixes(),
+            Self::Disk(run) => run.prefixes(),
+        }
+    }
+}
+
 pub(super) struct HeldRun {
-    pub run: Run,
-    bytes: usize,
+    pub run: Arc<Run>,
+    pub bytes: usize,
     reservation: Arc<MemoryReservation>,
 }
 
-impl Borrow<Run> for HeldRun {
-    fn borrow(&self) -> &Run {
-        &self.run
+impl AsRef<Packed> for HeldRun {
+    fn as_ref(&self) -> &Packed {
+        &self.run.rows
     }
 }
 
@@ -123,6 +159,7 @@ impl OutputStore {
             pool,
             memory_limit: memory_limit.0 as usize,
             outputs: Mutex::default(),
+            evicting: Mutex::default(),
         })))
     }
 
@@ -165,27 +202,9 @@ impl OutputStore {
         Bytes(self.0.reservation.size() as u64)
     }
 
-    /// Moves runs to disk, those of the oldest queries first, until `wanted` is freed or none is
-    /// left, and returns how much. It blocks while it writes. A reader may hold on to
-    /// the one run that it is in the middle of.
-    pub fn evict(&self, wanted: Bytes) -> Result<Bytes> {
-        let outputs: Vec<_> = self.0.outputs.lock().values().cloned().collect();
-        let mut freed = Bytes(0);
-        for output in outputs {
-            let count = output.runs.lock().len();
-            for index in 0..count {
-                if freed >= wanted {
-                    return Ok(freed);
-                }
-                let Place::Memory(held) = output.runs.lock()[index].clone() else { continue };
-                let written = self.write(&held.run, &output)?;
-                let before = std::mem::replace(&mut output.runs.lock()[index], written);
-                if matches!(before, Place::Memory(_)) {
-                    freed += Bytes(held.bytes as u64);
-                }
-            }
-        }
-        Ok(freed)
+    /// All outputs, and a guard that keeps two evictions from writing the same rows twice.
+    pub(super) fn begin_eviction(&self) -> (MutexGuard<'_, ()>, Vec<Arc<StoredOutput>>) {
+        (self.0.evicting.lock(), self.0.outputs.lock().values().cloned().collect())
     }
 
     /// Counts memory that serving the store takes, whether or not the pool has it to spare.
@@ -222,29 +241,39 @@ impl OutputStore {
         Some((output, rows))
     }
 
-    /// Whether memory is getting short, though there is some left.
-    pub(super) fn is_filling(&self) -> bool {
-        let (held, limit) = (self.0.reservation.size(), self.0.memory_limit);
-        limit / PLAIN_DIVISOR < held && held < limit - limit / PLAIN_DIVISOR.pow(2)
-    }
-
-    /// Keeps a run of `output`, in memory if both the store's limit and the pool allow.
-    pub(super) fn keep(&self, run: Run, output: &StoredOutput) -> Result<Place> {
+    /// Keeps a run in memory, if both the store's limit and the pool allow.
+    pub(super) fn hold(&self, run: &Arc<Run>) -> Option<Place> {
         let (bytes, reservation) = (run.memory_bytes(), Arc::clone(&self.0.reservation));
         // No lock is held while the pool is asked, because its answer may be to evict.
-        if reservation.try_grow(bytes).is_ok() {
-            if reservation.size() <= self.0.memory_limit {
-                return Ok(Place::Memory(Arc::new(HeldRun { run, bytes, reservation })));
-            }
-            reservation.shrink(bytes);
-        }
-        self.write(&run, output)
+        reservation.try_grow(bytes).ok()?;
+        let held = HeldRun { run: run.clone(), bytes, reservation };
+        (held.reservation.size() <= self.0.memory_limit).then(|| Place::Memory(Arc::new(held)))
     }
 
+<<<<<<< main
     fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
         let run = self.0.folder.write(run, output, self.0.disk.claim(output.query))?;
         let entry = self.0.bookkeeping.charge(output.query, run.index_bytes());
         output.entries.lock().push(entry);
         Ok(Place::Disk(Arc::new(run)))
+||||||| base
+    fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
+        match self.0.folder.write(run, output, self.0.disk.claim(output.query)) {
+            Ok(run) => Ok(Place::Disk(Arc::new(run))),
+            Err(DataFusionError::IoError(cause)) => Err(unwritable(&cause)),
+            Err(other) => Err(other),
+        }
+=======
+    pub(super) fn write(
+        &self,
+        segments: impl Iterator<Item = Result<Arc<Run>>>,
+        output: &StoredOutput,
+    ) -> Result<Place> {
+        match self.0.folder.write(segments, output, self.0.disk.claim(output.query)) {
+            Ok(run) => Ok(Place::Disk(Arc::new(run))),
+            Err(DataFusionError::IoError(cause)) => Err(unwritable(&cause)),
+            Err(other) => Err(other),
+        }
+>>>>>>> growth
     }
 }

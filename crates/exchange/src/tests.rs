@@ -1,8 +1,12 @@
 //! The exchange from end to end, between stores that reach each other without sockets.
 
+mod encodings;
 mod faults;
 mod layouts;
+mod long_runs;
 mod memory;
+mod moves;
+mod widths;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -17,8 +21,9 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use pivotwell_protocol::{
-    ALL_BUCKETS, AttemptId, Blocks, Bytes, ColumnId, ExchangeId, Failure, Layout, Manifest, Output,
-    OutputLocation, QueryId, Rows, Selection, Sink,
+    ALL_BUCKETS, AttemptId, Blocks, BucketRange, Bytes, ColumnId, ExchangeId, Failure, Layout,
+    Manifest, Output, OutputLocation, PREFIXES, PREFIXES_A_BUCKET, QueryId, Route, Rows, Selection,
+    Sink,
 };
 use tempfile::TempDir;
 
@@ -44,7 +49,7 @@ struct Network {
 }
 
 impl Remote for Network {
-    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, Failure>> {
+    fn fetch(&self, request: &Request, _: Route) -> BoxStream<'static, Result<Frame, Failure>> {
         self.requests.lock().push(request.clone());
         let store = &self.stores[request.holder.parse::<usize>().unwrap()];
         let mut frames = store.reply(request.clone()).collect();
@@ -59,6 +64,8 @@ struct Cluster {
     manifest: Manifest,
     bytes_read: Arc<AtomicU64>,
     dir: TempDir,
+    /// How many its writers expect.
+    readers: u32,
 }
 
 impl Cluster {
@@ -75,7 +82,7 @@ impl Cluster {
         let tamper = Mutex::new(Box::new(|_: &mut Vec<Frame>| ()) as Tamper);
         let network = Arc::new(Network { stores, requests: Mutex::default(), tamper });
         let manifest = Manifest { exchange: EXCHANGE, holders, outputs: Vec::new(), only: None };
-        Self { network, pool, manifest, bytes_read: Arc::default(), dir }
+        Self { network, pool, manifest, bytes_read: Arc::default(), dir, readers: 1 }
     }
 
     fn store(&self, worker: usize) -> &OutputStore {
@@ -90,7 +97,8 @@ impl Cluster {
     /// Writes and commits one output.
     fn write(&mut self, worker: usize, sink: &Sink, batch: &RecordBatch) -> Output {
         let attempt = AttemptId(self.manifest.outputs.len() as u32);
-        let mut writer = self.store(worker).writer(QUERY, attempt, sink, &batch.schema()).unwrap();
+        let mut writer =
+            self.store(worker).writer(QUERY, attempt, sink, &batch.schema(), self.readers).unwrap();
         for start in (0..batch.num_rows()).step_by(5000) {
             writer.push(&batch.slice(start, 5000.min(batch.num_rows() - start))).unwrap();
         }

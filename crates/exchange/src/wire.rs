@@ -3,16 +3,19 @@
 //! ```text
 //!   Request ->
 //!           <- Begin              the columns as they were written
-//!           <- Page, Page, ...    flat rows, merged from all the outputs
+//!           <- Page, Page, ...    stretches of rows, from all the outputs
 //!           <- End or Failed
 //! ```
 //!
 //! Frames are numbered through their checksums. Only an `End` whose count agrees with the pages
 //! ends a reply well: a stream that merely stops has failed.
+//!
+//! The outputs are sent one after another. Where it can, a page ends with an output and says so. Only
+//! there may a reader turn to another holder for the rest, since two attempts order their rows
+//! differently.
 
 use std::collections::VecDeque;
 use std::fmt::Display;
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -24,9 +27,11 @@ use serde::{Deserialize, Serialize};
 use super::cursor::Cursor;
 use super::flat;
 use super::frame::Frame;
-use super::merge::{BATCH, Merger, PAGE};
-use super::packed::{Codes, Packed};
+use super::merge::{BATCH, Merger, without_overhead};
+use super::packed::Stretch;
+use super::page;
 use super::store::OutputStore;
+use super::unpack::unpack;
 
 /// The largest result that travels with its attempt's report.
 const INLINE_RESULT: Bytes = Bytes::kib(256);
@@ -91,8 +96,8 @@ pub(super) fn broken(cause: impl Display) -> Failure {
 #[derive(Serialize, Deserialize)]
 enum Note {
     Begin,
-    /// The frame's own columns are those without codes.
-    Page(Rows, Vec<Option<Codes>>),
+    /// Last comes how many outputs are left, unless the page ends in the middle of one.
+    Page(Rows, Option<usize>),
     End(Rows),
     Failed(Failure),
 }
@@ -103,6 +108,8 @@ pub struct Reply {
     merger: Merger,
     frames: u64,
     rows: Rows,
+    /// The last page ended in the middle of an output.
+    is_in_output: bool,
 }
 
 enum Sending {
@@ -115,7 +122,7 @@ impl OutputStore {
     /// Does no work until its first frame is asked for.
     pub fn reply(&self, request: Request) -> Reply {
         let state = Sending::Unopened(self.clone(), request);
-        Reply { state, merger: Merger::new(PAGE), frames: 0, rows: Rows(0) }
+        Reply { state, merger: Merger::for_pages(), frames: 0, rows: Rows(0), is_in_output: false }
     }
 
     /// The whole reply that the coordinator would fetch, if this finished result is small.
@@ -149,28 +156,30 @@ impl Reply {
                 frame
             }
             Sending::Pages(cursor) => {
-                let group = loop {
+                let (group, left) = loop {
                     if let Some(group) = self.merger.pop().map_err(broken)? {
-                        break Some(group);
+                        break (Some(group), None);
                     }
-                    match cursor.next() {
-                        Some(rows) => self.merger.push(rows?),
-                        None => break self.merger.rest(),
+                    if let Some(rows) = cursor.next_of_output()? {
+                        self.merger.push([rows]);
+                    } else if cursor.outputs_left() == 0 {
+                        break (self.merger.rest(), Some(0));
+                    } else if (self.is_in_output || self.merger.is_half_full())
+                        && let Some(group) = self.merger.rest()
+                    {
+                        break (Some(group), Some(cursor.outputs_left()));
                     }
                 };
-                let page = match group.as_deref() {
-                    None => {
-                        self.state = Sending::Done;
-                        let end = Frame::of_note(self.frames, &Note::End(self.rows));
-                        return end.map(Some).map_err(broken);
-                    }
-                    Some([only]) => only.clone(),
-                    Some(many) => flat::restore(many, many[0].schema_ref()).map_err(broken)?,
+                self.is_in_output = left.is_none();
+                let Some(group) = group else {
+                    self.state = Sending::Done;
+                    let end = Frame::of_note(self.frames, &Note::End(self.rows));
+                    return end.map(Some).map_err(broken);
                 };
-                let rows = Rows(page.num_rows() as u64);
+                let rows = Rows(group.iter().map(|stretch| stretch.rows.len() as u64).sum());
                 self.rows += rows;
-                let Packed { codes, plain } = cursor.pack(page).map_err(broken)?;
-                Frame::of_rows(self.frames, &Note::Page(rows, codes), &plain)
+                let group = without_overhead(group).map_err(broken)?;
+                page::write(self.frames, &Note::Page(rows, left), &group)
             }
             Sending::Done => return Ok(None),
         };
@@ -196,14 +205,36 @@ pub struct Receiver {
     request: Request,
     frames: u64,
     rows: Rows,
-    /// The columns as they were written, and their flat types.
-    schemas: Option<(SchemaRef, SchemaRef)>,
+    /// The flat types of the columns.
+    schema: Option<SchemaRef>,
     ended: bool,
+    /// How many outputs were left after the last page that ended with one, and whether a page has
+    /// come since.
+    outputs_left: usize,
+    is_in_output: bool,
 }
 
 impl Receiver {
     pub fn new(request: Request) -> Self {
-        Self { request, frames: 0, rows: Rows(0), schemas: None, ended: false }
+        let outputs_left = request.parts.iter().map(|part| part.outputs.len()).sum();
+        let (frames, rows, schema, ended, is_in_output) = Default::default();
+        Self { request, frames, rows, schema, ended, outputs_left, is_in_output }
+    }
+
+    /// The outputs that are not known to have arrived whole.
+    pub(super) fn parts_left(&self) -> Vec<Part> {
+        let (mut parts, mut left) = (self.request.parts.clone(), self.outputs_left);
+        for Part { outputs, .. } in parts.iter_mut().rev() {
+            outputs.drain(..outputs.len().saturating_sub(left));
+            left -= outputs.len();
+        }
+        parts.retain(|part| !part.outputs.is_empty());
+        parts
+    }
+
+    /// Whether some rows of the [`Self::parts_left`] have arrived.
+    pub(super) fn is_in_output(&self) -> bool {
+        self.is_in_output
     }
 
     pub fn request(&self) -> &Request {
@@ -222,21 +253,15 @@ impl Receiver {
 
     /// Verifies the next frame without decoding it, and returns how many rows it has.
     pub fn verify(&mut self, frame: &Frame) -> Result<Rows, Failure> {
-        Ok(self.open(frame)?.0)
-    }
-
-    fn open(&mut self, frame: &Frame) -> Result<(Rows, Vec<Option<Codes>>), Failure> {
         let note = frame.open(self.frames).map_err(|cause| self.request.unreadable(cause))?;
         self.frames += 1;
         match note {
-            Note::Begin => {
-                let schema = frame.schema().map_err(broken)?;
-                let flat = flat::schema(&schema);
-                self.schemas = Some((Arc::new(schema), flat));
-            }
-            Note::Page(rows, codes) => {
+            Note::Begin => self.schema = Some(flat::schema(&frame.schema().map_err(broken)?)),
+            Note::Page(rows, left) => {
+                self.outputs_left = left.unwrap_or(self.outputs_left);
+                self.is_in_output = left.is_none();
                 self.rows += rows;
-                return Ok((rows, codes));
+                return Ok(rows);
             }
             Note::End(sent) => {
                 let expected = self.request.exact_rows().unwrap_or(sent);
@@ -248,23 +273,21 @@ impl Receiver {
             }
             Note::Failed(failure) => return Err(failure),
         }
-        Ok((Rows(0), Vec::new()))
+        Ok(Rows(0))
     }
 
-    /// Verifies the next frame, and returns its flat rows if it has any.
-    pub(super) fn decode(&mut self, frame: &Frame) -> Result<Option<RecordBatch>, Failure> {
-        let (rows, codes) = self.open(frame)?;
+    /// Verifies the next frame, and returns its rows, still packed.
+    pub(super) fn decode(&mut self, frame: &Frame) -> Result<Option<Vec<Stretch>>, Failure> {
+        let rows = self.verify(frame)?;
         if rows == Rows(0) {
             return Ok(None);
         }
-        let (_, flat) = self.schemas.as_ref().ok_or_else(|| broken("a page before the schema"))?;
-        let page = Packed::assemble(codes, flat, |plain| frame.rows(plain))
-            .and_then(|page| page.unpack(0..page.rows(), flat))
-            .map_err(|cause| self.request.unreadable(cause))?;
-        if page.num_rows() as u64 != rows.0 {
+        let flat = self.schema.as_ref().ok_or_else(|| broken("a page before the schema"))?;
+        let page = page::read(frame, flat).map_err(|cause| self.request.unreadable(cause))?;
+        if page.iter().map(|stretch| stretch.rows as u64).sum::<u64>() != rows.0 {
             return Err(self.request.unreadable("a page has the wrong number of rows"));
         }
-        Ok(Some(page))
+        Ok(Some(page.into_iter().map(Stretch::from).collect()))
     }
 }
 
@@ -284,8 +307,12 @@ impl ResultDecoder {
     }
 
     pub fn push(&mut self, frame: &Frame) -> Result<(), Failure> {
-        if let Some(page) = self.receiver.decode(frame)? {
-            self.pieces.extend(BATCH.cut(&page).map(|rows| page.slice(rows.start, rows.len())));
+        for stretch in self.receiver.decode(frame)?.into_iter().flatten() {
+            let rows = match stretch.packed() {
+                plain if plain.is_plain() => plain.to_plain(),
+                packed => unpack(std::slice::from_ref(&stretch), &packed.schema),
+            };
+            self.pieces.extend(BATCH.cut(&rows.map_err(broken)?).map(|(rows, _)| rows));
         }
         Ok(())
     }

@@ -6,43 +6,55 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::compute::SortOptions;
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::{Result, ScalarValue, internal_err};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use pivotwell_protocol::{
-    AttemptId, BUCKETS, Bytes, ColumnId, Failure, HOT_BUCKET_DIVISOR, HotBucket, Layout, Output,
-    QueryId, Rows, Sink, Size, SortKey, bucket_of,
+    ALL_BUCKETS, AttemptId, BUCKETS, Bytes, ColumnId, Failure, HOT_BUCKET_DIVISOR, HotBucket,
+    Layout, Output, QueryId, Rows, Sink, Size, SortKey, prefix_of,
 };
 
 use super::bookkeeping::Bookkeeping;
 use super::flat;
+use super::index::{CellIndex, step_for};
+use super::interleave::{Interleaver, WORKSPACE_BYTES};
 use super::keys::{KeyOrder, Samples};
-use super::packed::Packed;
-use super::run::{BucketIndex, Run};
-use super::size::{Limit, array_bytes, bytes_of};
-use super::store::{OutputKey, OutputStore, Place, StoredOutput};
-use pivotwell_runtime::batch::batch_of;
+use super::packer::Packer;
+use super::run::Run;
+use super::size::{Limit, array_bytes};
+use super::store::{OutputKey, OutputStore, StoredOutput};
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::hash_sample::HashSample;
 use pivotwell_runtime::hot_keys::HotKeys;
 use pivotwell_runtime::sketch::Sketcher;
 
 /// A run this small is put in order within the processor's cache.
-const MEMORY_RUN_BYTES: usize = 2 << 20;
+const SHORT_RUN_BYTES: usize = 2 << 20;
 
-/// On disk every reader reads at least one block of each run, so runs are few and long.
-const DISK_RUN_BYTES: usize = 16 << 20;
+/// Short runs wait to be [interleaved](super::interleave) until they have this much, or one part in so
+/// many of the pool. Nobody can make a writer give that memory back.
+const LONG_RUN_BYTES: usize = 64 << 20;
+const LONG_RUNS_IN_POOL: usize = 10;
+
+/// With so many readers, their visits to short runs in memory cost more than making long ones.
+const READERS_WORTH_LONG_RUNS: u32 = 8192;
+/// Fewer short runs than this are not worth it for any number of readers.
+const FEWEST_RUNS_TO_INTERLEAVE: usize = 3;
 
 /// A writer takes this much even if the pool refuses, since it cannot work with less.
 const MIN_RUN_BYTES: usize = 512 << 10;
 
+/// For hashes, the sizes of buckets, and the buffer of a file.
+const FIXED_BYTES: usize = 512 << 10;
+
 /// Larger batches are taken in parts, so that none can swell a run.
-const INTAKE: Limit = Limit { rows: 32 << 10, bytes: 2 << 20 };
+const INTAKE: Limit = Limit { rows: 32 << 10, bytes: 1 << 20 };
 
 /// What a row costs while its run is put in order.
-const BUCKET_SORT_BYTES: usize = 6;
+const BUCKET_SORT_BYTES: usize = 8;
 const KEY_SORT_BYTES: usize = 32;
 
 /// A bucket of this many rows also stands out if it is this many times the usual size.
@@ -58,22 +70,24 @@ pub struct OutputWriter {
     arrangement: Arrangement,
     sketches: Vec<(usize, Sketcher)>,
     hot_keys: HotKeys,
+    key_sample: HashSample,
     size: Size,
-    /// The flat rows of the next run, and what they cost.
-    pending: Vec<RecordBatch>,
-    pending_bytes: usize,
-    /// Chosen on the guess that the next run goes where the last one went.
-    run_bytes: usize,
-    /// Twice the pending bytes, since putting them in order copies them.
+    /// The rows of the next short run.
+    pending: Packer,
+    /// The short runs that are to become the next long one, and their bytes.
+    waiting: Vec<Arc<Run>>,
+    waiting_bytes: usize,
+    has_many_readers: bool,
+    /// For the waiting runs, the pending rows, and their copy when they are put in order.
     reservation: MemoryReservation,
     hashes: Vec<u64>,
 }
 
 enum Arrangement {
-    /// `buckets` has one for each pending row. `sizes` is of the flat rows of all runs so far.
+    /// `prefixes` has one for each pending row. `sizes` is of the flat rows of all runs so far.
     Hashed {
         keys: Vec<usize>,
-        buckets: Vec<u16>,
+        prefixes: Vec<u32>,
         sizes: Vec<Size>,
     },
     Sorted(Samples),
@@ -83,6 +97,7 @@ enum Arrangement {
 
 impl OutputStore {
     /// A writer for batches of the schema `input`, in which it finds the sink's columns by id.
+    /// The output is laid out for about so many `readers`, and serves any number.
     ///
     /// Only a discard that comes after this call stops it.
     pub fn writer(
@@ -91,6 +106,7 @@ impl OutputStore {
         attempt: AttemptId,
         sink: &Sink,
         input: &Schema,
+        readers: u32,
     ) -> Result<OutputWriter> {
         let position = |id: &ColumnId| Ok(input.index_of(&id.to_string())?);
         let positions = |ids: &[ColumnId]| ids.iter().map(position).collect::<Result<Vec<_>>>();
@@ -101,10 +117,12 @@ impl OutputStore {
         let mut columns = positions(&sink.columns)?;
         let schema = Arc::new(schema_of(&columns));
 
+        let mut stored_keys = Vec::new();
         let (arrangement, sort_keys) = match &sink.layout {
             Layout::Hashed(keys) => {
                 let (keys, sizes) = (positions(keys)?, vec![Size::default(); BUCKETS.into()]);
-                (Arrangement::Hashed { keys, buckets: Vec::new(), sizes }, Vec::new())
+                stored_keys.extend(keys.iter().map(|&key| store_column(key, &mut columns)));
+                (Arrangement::Hashed { keys, prefixes: Vec::new(), sizes }, Vec::new())
             }
             Layout::Sorted(keys) => {
                 (Arrangement::Sorted(Samples::default()), store_keys(keys, input, &mut columns)?)
@@ -119,17 +137,34 @@ impl OutputStore {
         let sketches = positions(&sink.sketch)?.into_iter().zip(sketchers).collect();
 
         let key = (query, attempt, sink.exchange);
+<<<<<<< main
         let (runs, rows, discarded) = Default::default();
         let is_hashed = matches!(sink.layout, Layout::Hashed(_));
         let entry = self.bookkeeping().charge(query, size_of::<StoredOutput>());
+||||||| base
+        let (runs, rows, discarded) = Default::default();
+        let is_hashed = matches!(sink.layout, Layout::Hashed(_));
+=======
+        let long_run_bytes = match self.pool().memory_limit() {
+            _ if stored_keys.is_empty() && order.is_none() => 0,
+            MemoryLimit::Finite(pool) => LONG_RUN_BYTES.min(pool / LONG_RUNS_IN_POOL),
+            MemoryLimit::Infinite | MemoryLimit::Unknown => LONG_RUN_BYTES,
+        };
+        let (runs, old_lists, rows, discarded) = Default::default();
+        // A sort reads the keys of its runs, and the coordinator should spend nothing on a result.
+        let pending = Packer::new(stored.clone(), !matches!(sink.layout, Layout::Hashed(_)));
+>>>>>>> growth
         let output = Arc::new(StoredOutput {
             query,
             schema: Bookkeeping::share(&entry, schema),
             stored: Bookkeeping::share(&entry, stored),
             entries: vec![entry].into(),
             order,
-            is_hashed,
+            keys: stored_keys,
+            step: step_for(readers),
+            long_run_bytes,
             runs,
+            old_lists,
             rows,
             discarded,
         });
@@ -144,28 +179,33 @@ impl OutputStore {
             arrangement,
             sketches,
             hot_keys: HotKeys::default(),
+            key_sample: HashSample::default(),
             size: Size::default(),
-            pending: Vec::new(),
-            pending_bytes: 0,
-            run_bytes: MEMORY_RUN_BYTES,
+            pending,
+            waiting: Vec::new(),
+            waiting_bytes: 0,
+            has_many_readers: readers >= READERS_WORTH_LONG_RUNS,
             reservation: MemoryConsumer::new("output writer").register(self.pool()),
             hashes: Vec::new(),
         })
     }
 }
 
-/// Finds each key among the stored `columns` of `input`, and appends those that are missing.
+/// Finds a `column` of the input among the stored `columns`, and appends it if it is missing.
+fn store_column(column: usize, columns: &mut Vec<usize>) -> usize {
+    columns.iter().position(|&own| own == column).unwrap_or_else(|| {
+        columns.push(column);
+        columns.len() - 1
+    })
+}
+
 fn store_keys(
     keys: &[SortKey],
     input: &Schema,
     columns: &mut Vec<usize>,
 ) -> Result<Vec<(usize, SortOptions)>> {
     let stored = keys.iter().map(|key| {
-        let column = input.index_of(&key.column.to_string())?;
-        let position = columns.iter().position(|&own| own == column).unwrap_or_else(|| {
-            columns.push(column);
-            columns.len() - 1
-        });
+        let position = store_column(input.index_of(&key.column.to_string())?, columns);
         Ok((position, SortOptions::new(key.descending, key.nulls_first)))
     });
     stored.collect()
@@ -175,25 +215,34 @@ impl OutputWriter {
     /// May block to write a run to disk. Fails with [`Failure::Cancelled`] after a discard.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         self.check_wanted()?;
-        INTAKE.cut(batch).try_for_each(|rows| self.take(&batch.slice(rows.start, rows.len())))
+        INTAKE.cut(batch).try_for_each(|(rows, bytes)| self.take(&rows, bytes))
     }
 
-    fn take(&mut self, batch: &RecordBatch) -> Result<()> {
+    /// `batch_bytes` is of all its columns.
+    fn take(&mut self, batch: &RecordBatch, batch_bytes: usize) -> Result<()> {
         let rows = batch.num_rows();
         let visible = &self.columns[..self.output.schema.fields().len()];
-        let bytes: usize = visible.iter().map(|&i| array_bytes(batch.column(i), 0..rows)).sum();
+        let is_whole = visible.len() == batch.num_columns()
+            && (0..visible.len()).all(|it| visible.contains(&it));
+        let bytes = match is_whole {
+            true => batch_bytes,
+            false => visible.iter().map(|&i| array_bytes(batch.column(i), 0..rows)).sum(),
+        };
         self.size += Size { rows: Rows(rows as u64), bytes: Bytes(bytes as u64) };
 
-        let (hashed, sort_bytes): (&[usize], _) = match &mut self.arrangement {
-            Arrangement::Hashed { keys, buckets, .. } if !keys.is_empty() => {
+        let is_kept = !matches!(self.arrangement, Arrangement::Discarded);
+        let has_room = !is_kept || self.make_room(bytes + rows * self.sort_bytes())?;
+
+        let hashed: &[usize] = match &mut self.arrangement {
+            Arrangement::Hashed { keys, prefixes, .. } if !keys.is_empty() => {
                 let columns: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
                 hash_rows(&columns, rows, &mut self.hashes)?;
                 self.hot_keys.update(&columns, &self.hashes);
-                buckets.extend(self.hashes.iter().map(|&hash| bucket_of(hash)));
-                (keys, BUCKET_SORT_BYTES)
+                self.key_sample.insert(&self.hashes);
+                prefixes.extend(self.hashes.iter().map(|&hash| prefix_of(hash)));
+                keys
             }
-            Arrangement::Sorted(_) => (&[], KEY_SORT_BYTES),
-            _ => (&[], 1),
+            _ => &[],
         };
         for (column, sketcher) in &mut self.sketches {
             if hashed == [*column] {
@@ -202,62 +251,111 @@ impl OutputWriter {
                 sketcher.update(batch.column(*column))?;
             }
         }
-        if matches!(self.arrangement, Arrangement::Discarded) {
+        if !is_kept {
             return Ok(());
         }
 
-        let stored = &self.output.stored;
-        let columns = self.columns.iter().zip(stored.fields());
-        let columns = columns.map(|(&i, field)| flat::flatten(batch.column(i), field.data_type()));
-        let flat = batch_of(stored.clone(), columns.collect::<Result<Vec<ArrayRef>, _>>()?, rows)?;
-        self.pending_bytes += flat.get_array_memory_size() + size_of_val(&flat) + rows * sort_bytes;
-        self.pending.push(flat);
-
-        let refused = self.reservation.try_resize(2 * self.pending_bytes).is_err();
-        if self.pending_bytes >= if refused { MIN_RUN_BYTES } else { self.run_bytes } {
-            self.close_run()?;
+        self.pending.push(self.columns.iter().map(|&column| batch.column(column)), rows)?;
+        if self.pending_bytes() >= if has_room { SHORT_RUN_BYTES } else { MIN_RUN_BYTES } {
+            self.close_run(has_room)?;
         }
         Ok(())
     }
 
-    fn close_run(&mut self) -> Result<()> {
-        let batches = std::mem::take(&mut self.pending);
-        let rows = batches.iter().map(RecordBatch::num_rows).sum();
+    fn sort_bytes(&self) -> usize {
+        if self.output.order.is_some() { KEY_SORT_BYTES } else { BUCKET_SORT_BYTES }
+    }
+
+    fn pending_bytes(&self) -> usize {
+        self.pending.used_bytes() + self.pending.rows() * self.sort_bytes()
+    }
+
+    /// Reserves for so many more pending bytes, before they are taken. Returns false if the pool refuses
+    /// even after what it holds has been stored.
+    fn make_room(&mut self, more: usize) -> Result<bool> {
+        let needed = |it: &Self| it.pending.peak_bytes(it.pending_bytes() + more) + FIXED_BYTES;
+        if self.reserve(needed(self)) {
+            return Ok(true);
+        }
+        if self.pending_bytes() >= MIN_RUN_BYTES {
+            self.close_run(false)?;
+        }
+        self.store_waiting()?;
+        Ok(self.reserve(needed(self)))
+    }
+
+    fn reserve(&self, for_pending: usize) -> bool {
+        let workspace = if self.waiting.is_empty() { 0 } else { WORKSPACE_BYTES };
+        self.reservation.try_resize(self.waiting_bytes + for_pending.max(workspace)).is_ok()
+    }
+
+    /// Buffers that are kept for the next run are still in the cache then.
+    fn close_run(&mut self, keeps_buffers: bool) -> Result<()> {
+        let rows = self.pending.rows();
         if rows == 0 {
             return Ok(());
         }
         let (index, order) = match (&mut self.arrangement, &self.output.order) {
-            (Arrangement::Hashed { buckets, .. }, _) if !buckets.is_empty() => {
-                let (index, order) = BucketIndex::sort(buckets);
-                buckets.clear();
+            (Arrangement::Hashed { prefixes, .. }, _) if !prefixes.is_empty() => {
+                let (index, order) =
+                    CellIndex::sort(prefixes, ALL_BUCKETS.prefixes, self.output.step);
+                prefixes.clear();
                 (index, Some(order))
             }
             (Arrangement::Sorted(samples), Some(keys)) => {
-                (BucketIndex::single(rows), Some(keys.sort(&batches, samples)?))
+                (CellIndex::single(rows), Some(keys.sort(&self.pending, samples)?))
             }
-            _ => (BucketIndex::single(rows), None),
+            _ => (CellIndex::single(rows), None),
         };
-        let mut run = Run::gather(&self.output.stored, batches, order, index)?;
-        if let Arrangement::Hashed { sizes, .. } = &mut self.arrangement {
-            for (bucket, rows) in run.index.iter() {
-                let bytes = Bytes(bytes_of(&run.rows.plain, rows.clone()) as u64);
-                sizes[usize::from(bucket)] += Size { rows: Rows(rows.len() as u64), bytes };
-            }
-            if self.store.is_filling() {
-                // Every bucket spans the run's values, so smaller groups would be no narrower.
-                run.rows = Packed::of(&run.rows.plain, rows)?;
-            }
+        let run = Arc::new(Run { rows: self.pending.pack(order)?, index });
+        if !keeps_buffers {
+            self.pending.release();
         }
-        self.reservation.resize(run.memory_bytes().min(self.reservation.size()));
-        let place = self.store.keep(run, &self.output)?;
-        self.run_bytes = match place {
-            Place::Memory(_) => MEMORY_RUN_BYTES,
-            Place::Disk(_) => DISK_RUN_BYTES,
-        };
-        self.output.runs.lock().push(place);
-        self.reservation.free();
-        self.pending_bytes = 0;
+        if let Arrangement::Hashed { sizes, .. } = &mut self.arrangement {
+            run.add_sizes(sizes);
+        }
+        let kept = self.pending.allocated_bytes();
+        self.reserve_at_most(self.waiting_bytes + WORKSPACE_BYTES.max(kept + run.memory_bytes()));
+        if !self.has_many_readers && self.try_hold(&run) {
+            return Ok(());
+        }
+        self.waiting_bytes += run.memory_bytes();
+        self.waiting.push(run);
+        if self.waiting_bytes >= self.output.long_run_bytes || !self.reserve(kept) {
+            self.store_waiting()?;
+        }
         Ok(())
+    }
+
+    fn try_hold(&self, run: &Arc<Run>) -> bool {
+        self.store.hold(run).map(|place| self.output.add(place)).is_some()
+    }
+
+    /// Stores the waiting runs as one. From the first segment that memory cannot hold, it is a file.
+    fn store_waiting(&mut self) -> Result<()> {
+        if self.waiting.is_empty() {
+            return Ok(());
+        }
+        if self.pending.rows() == 0 {
+            self.pending.release();
+        }
+        let mut waiting = std::mem::take(&mut self.waiting);
+        if waiting.len() < FEWEST_RUNS_TO_INTERLEAVE {
+            waiting.retain(|run| !self.try_hold(run));
+        }
+        let is_held =
+            |segment: &Result<Arc<Run>>| segment.as_ref().is_ok_and(|it| self.try_hold(it));
+        let mut rest = Interleaver::new(waiting, &self.output).skip_while(is_held).peekable();
+        if rest.peek().is_some() {
+            self.output.add(self.store.write(rest, &self.output)?);
+        }
+        self.waiting_bytes = 0;
+        self.reserve_at_most(self.pending.allocated_bytes());
+        Ok(())
+    }
+
+    fn reserve_at_most(&self, bytes: usize) {
+        self.reservation.resize(bytes.min(self.reservation.size()));
     }
 
     /// The most frequent keys so far. It forgets them.
@@ -268,14 +366,17 @@ impl OutputWriter {
     /// Makes the output readable. Fails with [`Failure::Cancelled`] after a discard.
     pub fn finish(mut self) -> Result<Output> {
         self.check_wanted()?;
-        self.close_run()?;
+        self.close_run(false)?;
+        self.store_waiting()?;
         self.check_wanted()?;
         let sketches = self.sketches.drain(..).map(|(_, sketcher)| sketcher.finish()).collect();
         let mut output =
             Output { exchange: self.key.2, size: self.size, sketches, ..Output::default() };
         match std::mem::replace(&mut self.arrangement, Arrangement::Discarded) {
             Arrangement::Hashed { sizes, .. } => {
-                output.hot_buckets = hot_buckets(&sizes, self.size)
+                output.hot_buckets = hot_buckets(&sizes, self.size);
+                output.hot_keys =
+                    std::mem::take(&mut self.key_sample).hot_keys(&output.hot_buckets);
             }
             Arrangement::Sorted(samples) => output.samples = samples.finish(),
             Arrangement::AsWritten => {}

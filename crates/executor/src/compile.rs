@@ -9,8 +9,13 @@
 //! program's type. A batch with no columns still has its row count.
 
 mod aggregate;
+pub mod changes;
+mod condition;
+mod divert;
 mod guard;
+mod in_place;
 mod local;
+mod lookup;
 mod metered;
 mod operator;
 mod project;
@@ -33,17 +38,22 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
 use pivotwell_exchange::{ExchangeReadExec, ExchangeReader, OutputStore};
 use pivotwell_formats::scan::{self, Files, ScanExec};
-use pivotwell_operators::join::{BuildSide, Chain, Granter, JoinExec, JoinTable, MultiwayExec};
+use pivotwell_operators::join::{
+    BuildSide, Chain, Granter, JoinExec, JoinTable, MultiwayExec, Searcher,
+};
 use pivotwell_operators::kernels;
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{
-    Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, FileRows, Join, Manifest,
-    Operator, Piece, QueryId, Scan, Source, Step, StepPositions, Task, Value,
+    Aggregate, Algorithm, Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, FileRows, Join,
+    JoinKind, Manifest, Operator, Piece, QueryId, ROW_POSITION, Scan, Side, Source, Step,
+    StepPositions, Task, Value,
 };
-use pivotwell_runtime::exec::{Exec, Plan};
+use pivotwell_runtime::exec::{Exec, HeldRows, Plan};
 use tokio::sync::Semaphore;
 
+pub use self::condition::searchable;
 pub use self::local::run_locally;
+use self::lookup::{LookupExec, PartRows};
 use self::metered::metered;
 use self::project::ProjectExec;
 use self::sink::Outputs;
@@ -124,45 +134,9 @@ pub fn compile(
     progress: &Arc<Progress>,
 ) -> Result<SinkExec> {
     let outputs = Outputs::new(task, &task_env.store);
-    let mut compiler = Compiler { task, task_env, broadcasts, progress, outputs };
-    let source = compiler.source()?;
-    let schema = source.schema();
-    let mut plan = ProjectExec::rename(source, schema)?.counting(&progress.source).into_plan();
-    plan = metered(&progress.meter, StepPositions::SOURCE, plan);
-    let program = &task_env.program;
-    let mut steps = task.fragment.steps.iter().enumerate().peekable();
-    while let Some((position, step)) = steps.next() {
-        plan = guard::before(Some(step), plan);
-        plan = match step {
-            Step::Join(join) => match compiler.chain(position) {
-                Some(chain) => {
-                    steps.nth(chain.joins.len() - 2);
-                    let exec = MultiwayExec::try_new(chain, plan)?;
-                    exec.counters().iter().for_each(|counters| progress.watch(counters.clone()));
-                    exec.into_plan()
-                }
-                None => compiler.join(join, plan)?,
-            },
-            Step::Apply(Operator::PartialAggregate(partial))
-                if steps.next_if(|next| merges(next.1, partial)).is_some() =>
-            {
-                aggregate::whole(
-                    program,
-                    partial,
-                    plan,
-                    Thrift::of(task_env.frugal, task_env.batch_rows),
-                )?
-            }
-            Step::Apply(operator) => {
-                operator::apply(program, operator, plan, task_env.batch_rows, task_env.frugal)?
-            }
-        };
-        // Steps that run as one operator are counted to the last of them.
-        let next = steps.peek().map_or(task.fragment.steps.len(), |next| next.0);
-        if !only_renames(step) {
-            plan = metered(&progress.meter, StepPositions::step(next - 1), plan);
-        }
-    }
+    let mut compiler =
+        Compiler { task, task_env, broadcasts, progress, outputs, earlier: &[], first_step: 0 };
+    let plan = compiler.pipeline()?;
     let (plan, sink) = write::if_asked(guard::before(None, plan), &task.fragment.sink, task_env)?;
     SinkExec::try_new(plan, &sink, compiler.outputs, progress.clone())
 }
@@ -183,11 +157,66 @@ struct Compiler<'a> {
     task: &'a Task,
     task_env: &'a TaskEnv,
     broadcasts: &'a Broadcasts,
-    progress: &'a Progress,
+    progress: &'a Arc<Progress>,
     outputs: Outputs,
+    /// For a part of a lookup: the parts before it, and the position at which its source is metered.
+    earlier: &'a [PartRows],
+    first_step: usize,
 }
 
 impl Compiler<'_> {
+    /// The source and the steps.
+    fn pipeline(&mut self) -> Result<Plan> {
+        let Self { task, task_env, progress, first_step, .. } = *self;
+        let source = self.source()?;
+        let schema = source.schema();
+        let mut plan = ProjectExec::rename(source, schema)?.counting(&progress.source).into_plan();
+        plan = metered(&progress.meter, first_step + StepPositions::SOURCE, plan);
+        let program = &task_env.program;
+        let mut steps = task.fragment.steps.iter().enumerate().peekable();
+        while let Some((position, step)) = steps.next() {
+            plan = guard::before(Some(step), plan);
+            plan = match step {
+                Step::Join(join) => match self.chain(position) {
+                    Some(chain) => {
+                        steps.nth(chain.joins.len() - 2);
+                        let exec = MultiwayExec::try_new(chain, plan)?;
+                        exec.counters()
+                            .iter()
+                            .for_each(|counters| progress.watch(counters.clone()));
+                        exec.into_plan()
+                    }
+                    None => self.join(join, plan)?,
+                },
+                Step::Apply(Operator::PartialAggregate(partial))
+                    if steps.next_if(|next| merges(next.1, partial)).is_some() =>
+                {
+                    aggregate::whole(
+                        program,
+                        partial,
+                        plan,
+                        Thrift::of(task_env.frugal, task_env.batch_rows),
+                    )?
+                }
+                Step::Apply(Operator::Divert(diversion)) => {
+                    divert::divert(diversion, &task.own_keys, plan, &mut self.outputs)?
+                }
+                Step::Apply(Operator::Window(window)) if window::is_divided(window) => {
+                    window::in_ranges(window, plan, &task.slice, task_env)?
+                }
+                Step::Apply(operator) => {
+                    operator::apply(program, operator, plan, task_env.batch_rows, task_env.frugal)?
+                }
+            };
+            // Steps that run as one operator are counted to the last of them.
+            let next = steps.peek().map_or(task.fragment.steps.len(), |next| next.0);
+            if !only_renames(step) {
+                plan = metered(&progress.meter, first_step + StepPositions::step(next - 1), plan);
+            }
+        }
+        Ok(plan)
+    }
+
     fn source(&self) -> Result<Plan> {
         let (mut rows, mut blocks) = (Vec::new(), Vec::new());
         for piece in self.task.slice.pieces.iter().cloned() {
@@ -201,6 +230,12 @@ impl Compiler<'_> {
             Source::Exchange { columns } if rows.is_empty() => {
                 Ok(self.task_env.read(&blocks, columns, &self.progress.shuffled)?.into_plan())
             }
+            Source::Lookup(_) => {
+                let (task, task_env) = (self.task.clone(), self.task_env.clone());
+                let schema = task_env.program.schema(&task.fragment.sink.columns)?;
+                Ok(LookupExec { task, task_env, progress: self.progress.clone(), schema }
+                    .into_plan())
+            }
             _ => internal_err!("the slice of {} does not fit its source", self.task.attempt),
         }
     }
@@ -209,13 +244,14 @@ impl Compiler<'_> {
         let program = &self.task_env.program;
         let (stored, ids): (Vec<_>, Vec<_>) = scan.fields.iter().copied().unzip();
         let fields = program.schema(&ids)?;
+        let position_field = stored.iter().position(|&field| field == ROW_POSITION);
         let (table, sample) = match program.table(scan.table)? {
             Table::Sampled(table, sample) => (table.as_ref(), Some(*sample)),
             whole => (whole, None),
         };
         let source = match table {
             Table::Parquet { schema, .. } => {
-                let columns = Arc::new(schema.project(&stored)?);
+                let columns = Arc::new(scan::columns_at(schema, &stored)?);
                 scan::Source::Parquet {
                     files: self.task_env.files.clone(),
                     stored: Arc::new(scan::Stored {
@@ -246,12 +282,17 @@ impl Compiler<'_> {
             let filter = self.broadcasts.filters.get(&wanted.id)?;
             Some(position(&fields, wanted.column).map(|field| (field, filter.clone())))
         });
+        let key_ranges = scan.key_ranges.iter().map(|&(column, span)| {
+            let field = position(&fields, column)?;
+            Ok((field, Arc::new(KeyFilter::of_range(fields.field(field).data_type(), span))))
+        });
         Ok(ScanExec::try_new(scan::Scan {
             source,
             pieces,
             sample,
+            position_field,
             filters: filters.collect::<Result<_>>()?,
-            runtime_filters: runtime_filters.collect::<Result<_>>()?,
+            runtime_filters: key_ranges.chain(runtime_filters).collect::<Result<_>>()?,
             output: scan.output.iter().map(|&id| position(&fields, id)).collect::<Result<_>>()?,
             fields,
             scanned: self.progress.scanned.clone(),
@@ -272,10 +313,14 @@ impl Compiler<'_> {
                 Step::Apply(_) => None,
             });
         let program = self.task_env.program.clone();
+        let (shared, granter) = (program.clone(), self.broadcasts.granter.clone());
         let chain = Chain {
             joins: joins.collect::<Option<_>>()?,
             multiway,
             bind: Box::new(move |conjuncts, pair| residual(&program, conjuncts, pair)),
+            bind_search: Box::new(move |join, probe, build| {
+                searcher(&shared, join, [probe, build], granter.clone())
+            }),
             granter: self.broadcasts.granter.clone()?,
         };
         chain.may_multiply().then_some(chain)
@@ -288,6 +333,14 @@ impl Compiler<'_> {
                 Some(table) => BuildSide::Shared(table.clone()),
                 None => return internal_err!("{id} has not been built"),
             },
+            None if join.build.in_place.is_some() => {
+                let schema = program.schema(&join.build.columns)?;
+                BuildSide::Own(HeldRows { schema, batches: Vec::new() }.into_plan())
+            }
+            None if !self.earlier.is_empty() => {
+                let side = lookup::part_of(self.earlier, &join.build.side)?.clone().into_plan();
+                BuildSide::Own(select(program, side, &join.build.columns)?)
+            }
             None => {
                 let buckets = &self.task.slice.buckets;
                 let blocks: Vec<_> =
@@ -297,16 +350,61 @@ impl Compiler<'_> {
                 BuildSide::Own(side.into_plan())
             }
         };
+        // A first match is searched for in a table of the candidates. If those are the planned probe
+        // side, the task has whole buckets of both sides, so it can exchange them.
+        let mut mirrored;
+        let (join, probe, build) = match build {
+            BuildSide::Own(preserved)
+                if join.kind == JoinKind::Outer(Side::Build)
+                    && keeps_first_match(program, join) =>
+            {
+                mirrored = Join { kind: JoinKind::Outer(Side::Probe), ..join.clone() };
+                mirrored
+                    .keys
+                    .iter_mut()
+                    .for_each(|it| std::mem::swap(&mut it.probe, &mut it.build));
+                (&mirrored, preserved, BuildSide::Own(probe))
+            }
+            build => (join, probe, build),
+        };
+        let granter = join.build.broadcast.and(self.broadcasts.granter.clone());
+        let searcher = searcher(program, join, [&probe.schema(), &build.schema()], granter)?;
         let pair = JoinExec::pair_schema(&probe.schema(), &build.schema());
         let residual = residual(program, &join.residual, &pair)?;
         let marks = match &join.marks {
-            Some(marks) => Some(self.outputs.marks(marks, &*program.schema(&marks.columns)?)?),
+            Some(marks) => {
+                Some(self.outputs.side_output(&marks.sink(), &*program.schema(&marks.columns)?)?)
+            }
             None => None,
         };
-        let exec = JoinExec::try_new(join, probe, build, residual, marks)?;
+        let exec = JoinExec::try_new(join, probe, build, residual, marks)?.searching(searcher)?;
         self.progress.watch(exec.counters());
-        Ok(exec.into_plan())
+        match &join.build.in_place {
+            Some(in_place) => self.in_place(join, in_place, exec),
+            None => Ok(exec.into_plan()),
+        }
     }
+}
+
+fn is_first_match(program: &Program, conjunct: ExprId) -> bool {
+    program.expr(conjunct).is_ok_and(|it| pivotwell_dialect::first_match_order(it).is_some())
+}
+
+fn keeps_first_match(program: &Program, join: &Join) -> bool {
+    join.residual.iter().any(|&conjunct| is_first_match(program, conjunct))
+}
+
+fn searcher(
+    program: &Program,
+    join: &Join,
+    [probe, build]: [&SchemaRef; 2],
+    granter: Option<Granter>,
+) -> Result<Option<Arc<Searcher>>> {
+    if join.algorithm == Algorithm::Hash && !keeps_first_match(program, join) {
+        return Ok(None);
+    }
+    let residual = join.residual.iter().map(|&id| program.expr(id)).collect::<Result<Vec<_>>>()?;
+    Ok(searchable(&residual, probe, build)?.and_then(|it| Searcher::new(join, it, granter)))
 }
 
 fn residual(
@@ -314,7 +412,8 @@ fn residual(
     conjuncts: &[ExprId],
     pair: &SchemaRef,
 ) -> Result<Option<Arc<dyn PhysicalExpr>>> {
-    let conjuncts = conjuncts.iter().map(|&conjunct| program.scalar(conjunct, pair));
+    let tests = conjuncts.iter().filter(|&&conjunct| !is_first_match(program, conjunct));
+    let conjuncts = tests.map(|&conjunct| program.scalar(conjunct, pair));
     let all = conjunction_opt(conjuncts.collect::<Result<Vec<_>>>()?);
     all.map(|all| kernels::accelerated(all, pair)).transpose()
 }

@@ -1,4 +1,4 @@
-//! `freight('shipments', scale, seed)`: a table of the freight data set, made where it is scanned.
+//! `freight('shipments', scale, seed, disorder)`: a table of the freight data set, made where it is scanned.
 //!
 //! Its rows are those that `pivotwell generate` writes. Any worker can make any of them on its own,
 //! so `CREATE TABLE … AS` fills all disks at once, and nothing is read or shuffled.
@@ -16,7 +16,7 @@ use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use pivotwell_dialect::raise;
-use pivotwell_freight::{Freight, Table};
+use pivotwell_freight::{Disorder, Freight, Table};
 use pivotwell_protocol::{Error, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,7 @@ struct Function;
 pub struct Generated {
     table: Table,
     freight: Freight,
+    disorder: Disorder,
     fields: Vec<usize>,
 }
 
@@ -44,9 +45,14 @@ impl TableFunctionImpl for Function {
         let texts = texts.collect::<Option<Vec<_>>>().unwrap_or_default();
         let (name, scale, seed) = match &texts[..] {
             [name, scale] => (name, scale.parse().ok(), Some(DEFAULT_SEED)),
-            [name, scale, seed] => (name, scale.parse().ok(), seed.parse().ok()),
-            _ => return Err(invalid("freight takes two or three constants".into())),
+            [name, scale, seed] | [name, scale, seed, _] => {
+                (name, scale.parse().ok(), seed.parse().ok())
+            }
+            _ => return Err(invalid("freight takes two to four constants".into())),
         };
+        let disorder = texts.get(3).map_or(Ok(0.0), |share| share.parse());
+        let disorder = disorder.map_err(|_| invalid("the disorder must be a number".into()))?;
+        let disorder = Disorder::new(disorder).map_err(|error| invalid(error.to_string()))?;
         let table = Table::ALL.into_iter().find(|table| table.name() == *name);
         let table = table.ok_or_else(|| invalid(format!("freight has no table \"{name}\"")))?;
         let (Some(scale), Some(seed)) = (scale, seed) else {
@@ -54,7 +60,7 @@ impl TableFunctionImpl for Function {
         };
         let freight = Freight::new(scale, seed).map_err(|error| invalid(error.to_string()))?;
         let fields = (0..freight.schema(table).fields().len()).collect();
-        Ok(Arc::new(Generated { table, freight, fields }))
+        Ok(Arc::new(Generated { table, freight, disorder, fields }))
     }
 }
 
@@ -67,8 +73,9 @@ fn text(value: &ScalarValue) -> String {
 
 fn invalid(message: String) -> DataFusionError {
     let names = Table::ALL.map(Table::name).join(", ");
-    let error = Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
-        .with_hint(format!("Write freight('table', scale, seed). The tables are {names}."));
+    let error = Error::new(SqlState::INVALID_PARAMETER_VALUE, message).with_hint(format!(
+        "Write freight('table', scale, seed, disorder). The tables are {names}."
+    ));
     raise(error)
 }
 
@@ -83,7 +90,8 @@ impl Generated {
 
     /// The first of these rows: as many as make one batch.
     pub fn batch(&self, rows: Range<u64>) -> Result<RecordBatch> {
-        let Some(batch) = self.freight.batches(self.table, rows.clone()).next() else {
+        let mut batches = self.freight.batches_at(self.table, rows.clone(), self.disorder);
+        let Some(batch) = batches.next() else {
             return internal_err!("{} has no rows {rows:?}", self.table.name());
         };
         let (batch, schema) = (batch.project(&self.fields)?, self.schema());

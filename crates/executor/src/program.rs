@@ -42,6 +42,7 @@ use pivotwell_visit::TreeNode;
 use serde::{Deserialize, Serialize};
 
 pub use self::enclosed::enclose;
+use crate::compile::changes::ChangeColumns;
 use crate::generator::Generated;
 
 #[derive(Clone, Debug, Default)]
@@ -87,6 +88,8 @@ pub struct Writing {
     pub refuses_nul: bool,
     /// The result's one column, which describes them.
     pub files: ColumnId,
+    /// Set if the rows are [changes](crate::compile::changes).
+    pub changes: Option<ChangeColumns>,
 }
 
 /// An expression, for another process.
@@ -234,6 +237,14 @@ impl Program {
         Ok(ExprId(self.exprs.len() as u32 - 1))
     }
 
+    /// For an [unread](Self::unread) program.
+    pub fn replace_expr(&mut self, id: ExprId, expr: &Expr) -> Result<()> {
+        let own = self.encoded.exprs.get_mut(id.index());
+        *own.ok_or_else(|| internal_datafusion_err!("no expression {id}"))? =
+            wire::encode_expr(expr)?;
+        Ok(())
+    }
+
     pub fn add_table(&mut self, table: Table) -> Result<TableId> {
         self.encoded.tables.push(wire::encode_table(&table)?);
         self.tables.push(table);
@@ -245,13 +256,27 @@ impl Program {
         &mut self,
         target: Target,
         schema: SchemaRef,
+<<<<<<< main
         refuses_nul: bool,
     ) -> Result<SchemaRef> {
         let writing =
             Writing { target, schema, refuses_nul, files: self.add_column(WRITTEN_FILE)? };
+||||||| base
+    pub fn write_to(&mut self, target: Target, schema: SchemaRef) -> Result<SchemaRef> {
+        let writing = Writing { target, schema, files: self.add_column(WRITTEN_FILE)? };
+=======
+        changes: Option<ChangeColumns>,
+    ) -> Result<SchemaRef> {
+        let writing = Writing { target, schema, changes, files: self.add_column(WRITTEN_FILE)? };
+>>>>>>> growth
         self.encoded.writing = Some(wire::encode_writing(&writing)?);
         let files = self.writing.insert(writing).files;
         self.schema(&[files])
+    }
+
+    /// Whether it has a `TABLESAMPLE`. It can tell even if it is [unread](Self::unread).
+    pub fn takes_a_sample(&self) -> bool {
+        self.encoded.tables.iter().any(|table| matches!(table, wire::EncodedTable::Sampled(..)))
     }
 
     pub fn writing(&self) -> Option<&Writing> {

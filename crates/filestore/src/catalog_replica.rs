@@ -32,10 +32,11 @@ use crate::seal::{damaged, is_damage, pieces};
 const NUMBER_BYTES: u64 = 8;
 /// An upload that has not grown for this long was left by a coordinator that died.
 const ABANDONED: Duration = Duration::from_secs(120);
-/// Each record counts as at least this large, since a recovery must apply them one by one.
-const LEAST_WEIGHT: u64 = 64 << 10;
-/// The records after a snapshot may weigh this much, or as much as the snapshot if that is more.
-const WEIGHT_ALLOWED: u64 = 64 * LEAST_WEIGHT;
+/// A new snapshot is due once the records after the last have its size, and this many bytes or records.
+const BYTES_ALLOWED: u64 = 4 << 20;
+const RECORDS_ALLOWED: u64 = 64;
+/// Each record counts as so much larger, since a recovery must apply them one by one.
+const OVERHEAD_A_RECORD: u64 = 4 << 10;
 /// Set aside beyond the file's end, so that a disk that has filled up still takes the drop that frees it.
 const RESERVE: u64 = 4 << 20;
 
@@ -287,9 +288,10 @@ fn fits(chain: &[Record], RecordSpan { since, mark }: RecordSpan) -> bool {
 
 fn describe(chain: &[Record]) -> ReplicaStatus {
     let Some((snapshot, later)) = chain.split_first() else { return ReplicaStatus::default() };
-    let weight: u64 = later.iter().map(|it| it.length().max(LEAST_WEIGHT)).sum();
+    let (records, bytes) = (later.len() as u64, end_of(chain) - snapshot.bytes.end);
     let head = Some(later.last().unwrap_or(snapshot).span.mark);
-    let is_long = weight > snapshot.length().max(WEIGHT_ALLOWED);
+    let is_long = (records > RECORDS_ALLOWED || bytes > BYTES_ALLOWED)
+        && bytes + records * OVERHEAD_A_RECORD > snapshot.length();
     ReplicaStatus { head, is_long, ..ReplicaStatus::default() }
 }
 

@@ -36,7 +36,7 @@ impl FileStore {
         }
         let mut incoming = self.on_disk(|folder| folder.incoming()).await.map_err(write_error)?;
         let mut rest = 0..file.size.0;
-        let mut arriving = self.fetch(file.clone(), rest.clone(), urgency);
+        let mut arriving = self.fetch(file.clone(), rest.clone(), urgency, None);
         loop {
             let bytes = match arriving.try_next().await {
                 Ok(Some(bytes)) => bytes,
@@ -44,7 +44,7 @@ impl FileStore {
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                     let block = self.unsealed_block(&file, rest.clone()).await.ok_or(error)?;
                     let after = rest.start + block.len() as u64..rest.end;
-                    arriving = self.fetch(file.clone(), after, urgency);
+                    arriving = self.fetch(file.clone(), after, urgency, None);
                     block
                 }
                 Err(error) => return Err(error),
@@ -67,7 +67,7 @@ impl FileStore {
     /// only if another has its tail, by which the new copy is verified in the end.
     async fn unsealed_block(&self, file: &Arc<File>, rest: Range<u64>) -> Option<Bytes> {
         let last_byte = rest.end.checked_sub(1)?..rest.end;
-        self.fetch(file.clone(), last_byte, Urgency::Statement).try_next().await.ok()?;
+        self.fetch(file.clone(), last_byte, Urgency::Statement, None).try_next().await.ok()?;
         let (Stored { id, holders, .. }, range) = (file.stored.as_ref()?, first_block(rest));
         for holder in holders {
             let (id, range, wanted) = (*id, range.clone(), range.end - range.start);
@@ -75,7 +75,7 @@ impl FileStore {
                 true => self.clone().unsealed(id, range).await.ok(),
                 false => {
                     let request = FileRequest::ReadUnsealed { id, range };
-                    self.0.peers.read(holder, request).try_next().await.ok().flatten()
+                    self.0.peers.read(holder, request, &[]).try_next().await.ok().flatten()
                 }
             };
             if block.as_ref().is_some_and(|it| it.len() as u64 == wanted) {

@@ -9,8 +9,9 @@
 //!                   and replicas whose history was outvoted
 //! ```
 //!
-//! The disk is the truth: an inventory looks at it afresh. A copy is good only if this process has
-//! written or verified all of it, has synced it, and has seen nothing touch it since.
+//! The disk is the truth: an inventory looks afresh at the copies that it is asked about, and at the whole
+//! folder as often as its size allows. A copy is good only if this process has written or verified all of
+//! it, has synced it, and has seen nothing touch it since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata, TryLockError};
@@ -19,17 +20,19 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_formats::storage::own_files::{CATALOG_REPLICA, WORKER};
 use pivotwell_protocol::{
-    Bytes, CommitId, DiskId, FileId, Health, Inventory, RecordPiece, ReplicaStatus,
+    Bytes, CommitId, DiskId, FileId, Health, Inventory, InventoryScope, RecordPiece, ReplicaStatus,
 };
 use pivotwell_runtime::disk::{Disk, Kept};
 use tempfile::NamedTempFile;
 
 use crate::absence::Absence;
 use crate::catalog_replica::ReplicaFile;
+use crate::copies::Copies;
 use crate::last_commit::LastCommit;
 use crate::seal::{Sealed, damaged, is_damage, pieces, read};
 
@@ -38,6 +41,10 @@ const DRAFTS: &str = "drafts";
 const SET_ASIDE: &str = "set-aside";
 const IDENTITY: &str = "disk";
 const EXTENSION: &str = ".parquet";
+/// A folder with more copies than this is not listed for every inventory, but only after a rest of this
+/// long for each copy beyond them. That finds what other programs have done to it, for 0.3% of a core.
+const COPIES_ALWAYS_LISTED: usize = 2048;
+const REST_A_COPY: Duration = Duration::from_millis(1);
 
 pub struct Folder {
     pub disk: DiskId,
@@ -46,18 +53,12 @@ pub struct Folder {
     path: PathBuf,
     budget: Arc<Disk>,
     /// Held while a file is given or loses its name, so that the two never disagree.
-    copies: Mutex<BTreeMap<FileId, Copy>>,
+    copies: Mutex<Copies>,
+    listed_at: Mutex<Instant>,
     last_commit: Mutex<LastCommit>,
     /// The serial number of the inventory on which removals must rest.
     fence: Mutex<u64>,
     _lock: File,
-}
-
-struct Copy {
-    seen: Fingerprint,
-    health: Health,
-    failed_to_sync: bool,
-    _space: Kept,
 }
 
 /// It changes when a file is written to or replaced.
@@ -98,19 +99,36 @@ impl Folder {
         let last_commit = Mutex::new(LastCommit::read(&path, worker)?);
         let (copies, fence) = (Mutex::default(), rand::random::<u64>().into());
         let replica = ReplicaFile::new(dir, budget.clone());
+<<<<<<< main
         let absence = Mutex::new(Absence::at_start());
         let folder =
             Self { disk, replica, absence, path, budget, copies, last_commit, fence, _lock: lock };
+||||||| base
+        let folder = Self { disk, replica, path, budget, copies, last_commit, fence, _lock: lock };
+=======
+        let listed_at = Mutex::new(Instant::now());
+        let folder = Self {
+            disk,
+            replica,
+            path,
+            budget,
+            copies,
+            listed_at,
+            last_commit,
+            fence,
+            _lock: lock,
+        };
+>>>>>>> growth
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.
         let above = std::path::absolute(dir)?;
         for above in above.ancestors().skip(1).filter_map(|it| File::open(it).ok()) {
             drop(above.sync_all());
         }
-        folder.inventory(false)?;
         Ok(folder)
     }
 
+<<<<<<< main
     /// For a disk that has been emptied under the running worker.
     fn lay_out_again(&self) -> io::Result<()> {
         // The tables may be on a disk of their own, and must not fail with the other.
@@ -119,11 +137,17 @@ impl Folder {
     }
 
     /// Makes all but the copies.
+||||||| base
+    /// Makes all but the copies, also if the disk has been emptied under the running worker.
+=======
+    /// Makes all but the copies, and finds those, also if the disk has been emptied under the running worker.
+>>>>>>> growth
     fn lay_out(&self) -> io::Result<()> {
         fs::create_dir_all(self.path.join(DRAFTS))?;
         self.overwrite(IDENTITY, &format!("{}\n", self.disk))?;
         self.last_commit.lock().write()?.sync_data()?;
-        self.path.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+        self.path.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
+        self.look_at_all()
     }
 
     /// The line has a fixed length within one sector, so a crash leaves the old one or the new.
@@ -228,7 +252,8 @@ impl Folder {
     pub fn admit(&self, incoming: Incoming, id: FileId) -> io::Result<File> {
         let mut copies = self.copies.lock();
         let file = incoming.file.persist(self.place(id))?;
-        copies.insert(id, self.unverified(Fingerprint::of(&file.metadata()?)));
+        let seen = Fingerprint::of(&file.metadata()?);
+        copies.add_unverified(id, seen, self.budget.keep(Bytes(seen.size)));
         Ok(file)
     }
 
@@ -248,10 +273,11 @@ impl Folder {
 
     fn settle(&self, id: FileId, seen: Fingerprint) -> io::Result<()> {
         File::open(&self.path)?.sync_all()?;
-        match self.copies.lock().get_mut(&id).filter(|copy| copy.seen == seen) {
-            Some(copy) => copy.health = Health::Good,
-            None => return Err(io::Error::other("it changed while it was looked at")),
+        let mut copies = self.copies.lock();
+        if copies.get(id).is_none_or(|copy| copy.seen != seen) {
+            return Err(io::Error::other("it changed while it was looked at"));
         }
+        copies.update(id, |copy| copy.health = Health::Good);
         Ok(())
     }
 
@@ -276,11 +302,15 @@ impl Folder {
     /// Notes why a copy could not be read. A damaged one stays until it is replaced, since its
     /// other blocks may be the only ones left.
     pub fn suspect(&self, id: FileId, cause: &io::Error) {
-        if is_damage(cause)
-            && let Some(copy) = self.copies.lock().get_mut(&id)
-            && std::mem::replace(&mut copy.health, Health::Damaged) != Health::Damaged
-        {
-            tracing::warn!(file = %self.place(id).display(), %cause, "a copy is damaged");
+        if cause.kind() == io::ErrorKind::NotFound {
+            drop(self.look_at(id));
+        }
+        if is_damage(cause) {
+            self.copies.lock().update(id, |copy| {
+                if std::mem::replace(&mut copy.health, Health::Damaged) != Health::Damaged {
+                    tracing::warn!(file = %self.place(id).display(), %cause, "a copy is damaged");
+                }
+            });
         }
     }
 
@@ -300,11 +330,11 @@ impl Folder {
         if self.is_good(id) {
             return Ok(());
         }
-        let is_in_doubt = self.copies.lock().get(&id).is_some_and(|copy| copy.failed_to_sync);
+        let is_in_doubt = self.copies.lock().get(id).is_some_and(|copy| copy.failed_to_sync);
         if !is_in_doubt && sealed.sync().is_ok() {
             return self.settle(id, seen);
         }
-        self.copies.lock().entry(id).and_modify(|copy| copy.failed_to_sync = true);
+        self.copies.lock().update(id, |copy| copy.failed_to_sync = true);
         self.rewrite(id, &sealed).inspect_err(|cause| self.suspect(id, cause))
     }
 
@@ -323,7 +353,7 @@ impl Folder {
     }
 
     fn health(&self, id: FileId) -> Option<Health> {
-        self.copies.lock().get(&id).map(|copy| copy.health)
+        self.copies.lock().get(id).map(|copy| copy.health)
     }
 
     /// Brings what is known of a copy up to date with the disk.
@@ -331,51 +361,62 @@ impl Folder {
         let mut copies = self.copies.lock();
         let found = fs::metadata(self.place(id)).map(|metadata| Fingerprint::of(&metadata));
         match &found {
-            Ok(seen) if copies.get(&id).is_some_and(|copy| copy.seen == *seen) => {}
-            Ok(seen) => drop(copies.insert(id, self.unverified(*seen))),
-            Err(_) => drop(copies.remove(&id)),
+            Ok(seen) if copies.get(id).is_some_and(|copy| copy.seen == *seen) => {}
+            Ok(seen) => copies.add_unverified(id, *seen, self.budget.keep(Bytes(seen.size))),
+            Err(_) => copies.remove(id),
         }
         found
     }
 
-    fn unverified(&self, seen: Fingerprint) -> Copy {
-        Copy {
-            seen,
-            health: Health::Unverified,
-            failed_to_sync: false,
-            _space: self.budget.keep(Bytes(seen.size)),
-        }
+    fn look_at_all(&self) -> io::Result<()> {
+        let found: BTreeMap<_, _> = absent_is_fine(list(&self.path))?.into_iter().collect();
+        let doubtful: BTreeSet<FileId> = {
+            let copies = self.copies.lock();
+            let differs = |id: &FileId| copies.get(*id).map(|it| &it.seen) != found.get(id);
+            found.keys().copied().chain(copies.ids()).filter(differs).collect()
+        };
+        doubtful.into_iter().for_each(|id| drop(self.look_at(id)));
+        *self.listed_at.lock() = Instant::now();
+        Ok(())
+    }
+
+    /// A disk that has been emptied, or has failed, is listed at once.
+    fn is_due_for_listing(&self) -> bool {
+        let beyond = self.copies.lock().ids().len().saturating_sub(COPIES_ALWAYS_LISTED);
+        let has_rested = self.listed_at.lock().elapsed() >= REST_A_COPY * beyond as u32;
+        has_rested || !self.path.join(IDENTITY).exists()
     }
 
     /// The first copy after `after`, in the order of ids, that has this health.
     pub fn next_with(&self, health: Health, after: Option<FileId>) -> Option<FileId> {
-        let copies = self.copies.lock();
-        let mut later = copies.range(after.unwrap_or_default()..);
-        later.find(|(id, copy)| Some(**id) != after && copy.health == health).map(|(id, _)| *id)
+        self.copies.lock().next_with(health, after)
     }
 
-    pub fn inventory(&self, fence: bool) -> io::Result<Inventory> {
+    pub fn inventory(&self, fence: bool, scope: InventoryScope) -> io::Result<Inventory> {
         self.check_id()?;
         let serial = {
             let mut serial = self.fence.lock();
             *serial = serial.wrapping_add(fence.into());
             *serial
         };
-        let found: BTreeMap<_, _> = absent_is_fine(list(&self.path))?.into_iter().collect();
-        let doubtful: BTreeSet<FileId> = {
-            let copies = self.copies.lock();
-            let differs = |id: &&FileId| copies.get(id).map(|it| &it.seen) != found.get(id);
-            found.keys().chain(copies.keys()).filter(differs).copied().collect()
-        };
-        doubtful.into_iter().for_each(|id| drop(self.look_at(id)));
-        let describe = |(id, copy): (&FileId, &Copy)| (*id, Bytes(copy.seen.size), copy.health);
-        let copies = self.copies.lock().iter().map(describe).collect();
+        match &scope {
+            InventoryScope::Of(ids) => ids.iter().for_each(|&id| drop(self.look_at(id))),
+            InventoryScope::ChangedSince(_) if !self.is_due_for_listing() => {}
+            InventoryScope::ChangedSince(_) | InventoryScope::All => self.look_at_all()?,
+        }
+        let copies = self.copies.lock().describe(scope);
         let disk = self.path.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
         let free = disk.map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
         let room = self.budget.room_to_keep().min(Bytes(free));
+<<<<<<< main
         let aside = list(&self.path.join(SET_ASIDE)).unwrap_or_default().into_iter();
         let set_aside = aside.map(|(id, _)| id).filter(|id| !found.contains_key(id)).collect();
         Ok(Inventory { serial, replica: self.describe_replica()?, room, copies, set_aside })
+||||||| base
+        Ok(Inventory { serial, replica: self.describe_replica()?, room, copies })
+=======
+        Ok(Inventory { serial, replica: self.describe_replica()?, room, ..copies })
+>>>>>>> growth
     }
 
     /// Does nothing if another inventory has been fenced since the one with this serial number.
@@ -472,11 +513,30 @@ mod tests {
         let (dir, id) = (tempfile::tempdir().unwrap(), FileId::default());
         let folder = open(dir.path());
         folder.admit(folder.incoming().unwrap(), id).unwrap();
-        let [earlier, later] = [true; 2].map(|fence| folder.inventory(fence).unwrap().serial);
+        let [earlier, later] =
+            [true; 2].map(|fence| folder.inventory(fence, InventoryScope::All).unwrap().serial);
         folder.remove(earlier, &[id], &[]).unwrap();
-        assert_eq!(folder.inventory(false).unwrap().copies.len(), 1);
+        assert_eq!(folder.inventory(false, InventoryScope::All).unwrap().copies.len(), 1);
         folder.remove(later, &[id], &[]).unwrap();
-        assert_eq!(folder.inventory(false).unwrap().copies, []);
+        assert_eq!(folder.inventory(false, InventoryScope::All).unwrap().copies, []);
+    }
+
+    #[test]
+    fn an_inventory_names_what_has_changed_and_its_digest_covers_the_rest() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), |part| FileId { part, ..FileId::default() });
+        let folder = open(dir.path());
+        let admit = |part| folder.admit(folder.incoming().unwrap(), id(part)).unwrap();
+        let [first, ..] = [1, 2, 3].map(admit);
+        let heard = folder.inventory(false, InventoryScope::All).unwrap().changes;
+        folder.vouch_for(id(1), &first).unwrap();
+        fs::remove_file(folder.place(id(2))).unwrap();
+        folder.suspect(id(3), &damaged("a test says so"));
+
+        let found = folder.inventory(false, InventoryScope::ChangedSince(Some(heard))).unwrap();
+        assert_eq!(found.copies, [(id(3), Bytes(0), Health::Damaged)]);
+        assert_eq!(found.absent, [id(2)]);
+        let digest = |part, health| pivotwell_protocol::copy_digest(id(part), Bytes(0), health);
+        assert_eq!(found.digest, digest(1, Health::Good).wrapping_add(digest(3, Health::Damaged)));
     }
 
     #[test]
@@ -484,7 +544,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = open(dir.path());
         folder.give_up_id().unwrap();
-        assert!(folder.inventory(false).is_err());
+        assert!(folder.inventory(false, InventoryScope::All).is_err());
     }
 
     #[test]
@@ -499,7 +559,7 @@ mod tests {
         drop(before);
 
         let after = open(dir.path());
-        let found = after.inventory(false).unwrap();
+        let found = after.inventory(false, InventoryScope::All).unwrap();
         assert_eq!((after.disk, found.replica.last_commit), (disk, Some(commit(7))));
         assert_eq!(found.copies, [(id, Bytes(0), Health::Unverified)]);
     }

@@ -11,11 +11,13 @@
 
 mod absence;
 mod catalog_replica;
+mod copies;
 mod copying;
 mod folder;
 mod hangs;
 mod last_commit;
 mod reader;
+mod recent_reads;
 mod scrub;
 mod seal;
 mod service;
@@ -38,7 +40,13 @@ use tokio::runtime::Handle;
 
 use crate::folder::Folder;
 pub use crate::folder::stored_bytes;
+<<<<<<< main
 use crate::hangs::HangDetector;
+||||||| base
+=======
+pub use crate::reader::QueryReader;
+use crate::recent_reads::RecentReads;
+>>>>>>> growth
 pub use crate::throttle::Busy;
 use crate::throttle::Throttle;
 
@@ -58,11 +66,12 @@ struct Shared {
     network: Handle,
     throttle: Arc<Throttle>,
     unanswered: Mutex<HashMap<DiskId, Instant>>,
+    recent_reads: RecentReads,
 }
 
 impl FileStore {
     /// `dir` is the worker's folder. While the worker is busy, it repairs and checks no more than
-    /// `background_rate` a second.
+    /// `background_rate` a second. It keeps up to `cache_bytes` of what queries read from other workers.
     pub fn open(
         dir: &Path,
         worker: &str,
@@ -70,6 +79,7 @@ impl FileStore {
         peers: Client,
         network: Handle,
         background_rate: Bytes,
+        cache_bytes: usize,
     ) -> Result<Self> {
         let unusable = |cause: io::Error| {
             let message = format!("cannot keep tables in {}: {cause}", dir.display());
@@ -78,10 +88,22 @@ impl FileStore {
         let folder = Folder::open(dir, worker, budget).map_err(unusable)?;
         let throttle = Arc::new(Throttle::new(background_rate));
         let (run, unanswered) = (rand::random(), Mutex::default());
+<<<<<<< main
         let hangs = HangDetector::start(&network);
         let shared = Arc::new(Shared { folder, hangs, run, peers, network, throttle, unanswered });
+||||||| base
+        let shared = Arc::new(Shared { folder, run, peers, network, throttle, unanswered });
+=======
+        let recent_reads = RecentReads::new(cache_bytes);
+        let shared =
+            Arc::new(Shared { folder, run, peers, network, throttle, unanswered, recent_reads });
+>>>>>>> growth
         scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
         Ok(Self(shared))
+    }
+
+    pub fn drop_cache(&self) {
+        self.0.recent_reads.clear();
     }
 
     pub fn mount(&self) -> Mount {

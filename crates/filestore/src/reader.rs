@@ -3,27 +3,44 @@
 //! Every read falls back on its own, so a scan goes on through a damaged block or a holder's death.
 //! Nor does it wait to learn that a holder is unreachable: one that is slow to answer is raced.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::{BoxFuture, ready, select_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use pivotwell_formats::storage::{Ranges, Storage};
 use pivotwell_protocol::{
-    Error, Failure, File, FileRequest, Holder, Result, SqlState, Stored, Urgency,
+    Error, Failure, File, FileId, FileRequest, Holder, QueryId, Result, Route, SqlState, Stored,
+    Urgency, Waypoint,
 };
 
 use crate::FileStore;
+use crate::recent_reads::LONGEST_RANGE_BYTES;
 use crate::seal::Sealed;
 
 const BEFORE_ASKING_ANOTHER: Duration = Duration::from_millis(200);
+/// A route has up to ten hops, and an ancestor may have died.
+const BEFORE_LEAVING_THE_ROUTE: Duration = Duration::from_millis(400);
+
+/// The stored files, as one query reads them.
+#[derive(Clone)]
+pub struct QueryReader {
+    store: FileStore,
+    query: QueryId,
+    route: Arc<[Waypoint]>,
+    /// The files in which tasks on many workers look the same keys up.
+    hot: Arc<Mutex<HashSet<FileId>>>,
+    route_has_failed: Arc<AtomicBool>,
+}
 
 struct Opened {
-    store: FileStore,
+    reader: QueryReader,
     file: Arc<File>,
     own: Option<Sealed>,
 }
@@ -34,21 +51,23 @@ struct Fetch {
     file: Arc<File>,
     range: Range<u64>,
     urgency: Urgency,
+    query: Option<QueryId>,
     untried: VecDeque<Arc<Holder>>,
     /// Each for all of `range`.
     asked: Vec<(Arc<Holder>, BoxStream<'static, Result<Bytes>>)>,
     refusals: Vec<(Arc<Holder>, Error)>,
 }
 
-impl Storage for FileStore {
+impl Storage for QueryReader {
     fn keeps(&self, file: &File) -> bool {
         file.stored.is_some()
     }
 
     fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
-        let own = file.stored.as_ref().map(|it| self.0.folder.open_copy(it.id, Some(it.checksum)));
+        let folder = &self.store.0.folder;
+        let own = file.stored.as_ref().map(|it| folder.open_copy(it.id, Some(it.checksum)));
         Ok(Arc::new(Opened {
-            store: self.clone(),
+            reader: self.clone(),
             file: file.clone(),
             own: own.and_then(Result::ok),
         }))
@@ -61,21 +80,14 @@ impl Ranges for Opened {
     }
 
     fn read(&self, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, Failure>> {
-        let Self { store, file, own } = self;
+        let Self { reader: reader @ QueryReader { store, .. }, file, own } = self;
         if let (Some(own), Some(stored)) = (own, &file.stored) {
             match own.read(range.clone()) {
                 Ok(bytes) => return ready(Ok(bytes)).boxed(),
                 Err(cause) => store.0.folder.suspect(stored.id, &cause),
             }
         }
-        let length = (range.end - range.start) as usize;
-        let join = move |mut all: BytesMut, piece: Bytes| {
-            all.reserve(length - all.len());
-            all.extend_from_slice(&piece);
-            ready(Ok(all))
-        };
-        let pieces = store.fetch(file.clone(), range, Urgency::Statement);
-        let whole = pieces.try_fold(BytesMut::new(), join).map_ok(BytesMut::freeze);
+        let whole = reader.clone().read_remote(file.clone(), range);
         // The reader of a near file waits with its thread, so another must do the work.
         let file = file.stored.as_ref().map(|stored| stored.id).unwrap_or_default();
         let no_copy = move |error| Failure::NoCopy { file, error };
@@ -85,19 +97,76 @@ impl Ranges for Opened {
     }
 }
 
+impl QueryReader {
+    async fn read_remote(self, file: Arc<File>, range: Range<u64>) -> Result<Bytes> {
+        let (store, query) = (&self.store, self.query);
+        let _waiting = store.0.peers.traffic.find(Some(query)).wait_for_file();
+        let slot = store.0.recent_reads.slot(query, &file, range.clone());
+        let fetch = || async {
+            if let Some(bytes) = self.read_along_route(&file, range.clone()).await {
+                return Ok(bytes);
+            }
+            let mut all = BytesMut::with_capacity((range.end - range.start) as usize);
+            let mut pieces = store.fetch(file, range, Urgency::Statement, Some(query));
+            while let Some(piece) = pieces.try_next().await? {
+                all.extend_from_slice(&piece);
+            }
+            Ok(all.freeze())
+        };
+        slot.get_or_try_init(fetch).await.cloned()
+    }
+
+    /// Has a few pages of a hot file passed on from worker to worker, so that its holders' load does not
+    /// grow with the cluster. After any failure, the query asks only the holders.
+    async fn read_along_route(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        let (stored, length) = (file.stored.as_ref()?, (range.end - range.start) as usize);
+        if length > LONGEST_RANGE_BYTES
+            || self.route_has_failed.load(Relaxed)
+            || !self.hot.lock().contains(&stored.id)
+        {
+            return None;
+        }
+        // Workers share a reply only if they ask the same holder, which all do while it is well.
+        let holder = self.store.others(stored.holders.clone()).into_iter().next()?;
+        let (&Stored { id, checksum, .. }, query) = (stored, Some(self.query));
+        let request = FileRequest::Read { id, checksum, range, urgency: Urgency::Statement, query };
+        let pieces = self.store.0.peers.read(&holder, request, &self.route).try_collect::<Vec<_>>();
+        let pieces = tokio::time::timeout(BEFORE_LEAVING_THE_ROUTE, pieces).await;
+        let bytes =
+            pieces.ok().and_then(Result::ok).map(|it| it.concat()).filter(|it| it.len() == length);
+        self.route_has_failed.fetch_or(bytes.is_none(), Relaxed);
+        bytes.map(Bytes::from)
+    }
+
+    pub fn note_hot(&self, files: impl Iterator<Item = FileId>) {
+        self.hot.lock().extend(files);
+    }
+}
+
 impl FileStore {
+    pub fn reader(&self, query: QueryId, route: Route) -> QueryReader {
+        QueryReader {
+            store: self.clone(),
+            query,
+            route: route.into(),
+            hot: Arc::default(),
+            route_has_failed: Arc::default(),
+        }
+    }
+
     /// Exactly these bytes, from the file's holders. Each takes over where the last one failed.
     pub(crate) fn fetch(
         &self,
         file: Arc<File>,
         range: Range<u64>,
         urgency: Urgency,
+        query: Option<QueryId>,
     ) -> BoxStream<'static, Result<Bytes>> {
         let holders = file.stored.iter().flat_map(|stored| stored.holders.clone());
         let own = holders.clone().filter(|holder| holder.disk == self.disk());
         let untried = self.others(holders).into_iter().chain(own).collect();
         let (store, asked, refusals) = (self.clone(), Vec::new(), Vec::new());
-        let fetch = Fetch { store, file, range, urgency, untried, asked, refusals };
+        let fetch = Fetch { store, file, range, urgency, query, untried, asked, refusals };
         stream::try_unfold(fetch, async |mut fetch| Ok(fetch.next().await?.map(|it| (it, fetch))))
             .boxed()
     }
@@ -153,11 +222,12 @@ impl Fetch {
         else {
             return Err(self.no_copy());
         };
-        let (range, urgency) = (self.range.clone(), self.urgency);
+        let (range, urgency, query) = (self.range.clone(), self.urgency, self.query);
         let pieces = match holder.disk == self.store.disk() {
             true => self.store.clone().pieces(id, checksum, range, urgency).boxed(),
             false => {
-                self.store.0.peers.read(&holder, FileRequest::Read { id, checksum, range, urgency })
+                let request = FileRequest::Read { id, checksum, range, urgency, query };
+                self.store.0.peers.read(&holder, request, &[])
             }
         };
         self.asked.push((holder, pieces));

@@ -31,7 +31,7 @@ impl FileService for FileStore {
             return stream::iter([last(Err(error))]).boxed();
         }
         match request {
-            FileRequest::Read { id, checksum, range, urgency } => {
+            FileRequest::Read { id, checksum, range, urgency, .. } => {
                 with_end(self.clone().pieces(id, checksum, range, urgency))
             }
             FileRequest::ReadUnsealed { id, range } => {
@@ -53,6 +53,7 @@ impl FileService for FileStore {
             FileRequest::DescribeReplica => {
                 self.reply(|folder| folder.describe_replica().map(FileReply::Replica))
             }
+<<<<<<< main
             FileRequest::RecallReplica => {
                 self.reply(|folder| Ok(FileReply::Replica(folder.recall_replica())))
             }
@@ -65,6 +66,13 @@ impl FileService for FileStore {
             FileRequest::Inventory { fence } => {
                 self.0.folder.absence.lock().note_question();
                 self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
+||||||| base
+            FileRequest::Inventory { fence } => {
+                self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
+=======
+            FileRequest::Inventory { fence, scope } => {
+                self.reply(move |folder| folder.inventory(fence, scope).map(FileReply::Inventory))
+>>>>>>> growth
             }
             FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {
                 folder.remove(inventory, &delete, &set_aside).map(|()| FileReply::Done)

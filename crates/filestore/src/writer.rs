@@ -14,8 +14,8 @@ use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
 use pivotwell_formats::write::{Destination, Draft};
 use pivotwell_protocol::{
-    Bytes, Failure, File, FileId, FileRequest, Holder, Result, SqlState, Stored, TableTarget,
-    Urgency, around, take_apart,
+    Bytes, DiskId, Failure, File, FileId, FileRequest, FileSite, Holder, InputPlace, Result,
+    RowOrder, SqlState, Stored, Stripe, TableTarget, Urgency, around, take_apart,
 };
 use pivotwell_runtime::failure::raise;
 
@@ -33,6 +33,8 @@ struct Table {
     own: Arc<Holder>,
     target: Arc<TableTarget>,
     disks: Arc<[Arc<Holder>]>,
+    place: InputPlace,
+    site: FileSite,
 }
 
 /// It leaves the disk to other threads, so that its task can fail if that hangs.
@@ -55,18 +57,24 @@ struct Provisional {
 }
 
 impl FileStore {
-    /// `own` says how others reach this worker, and `disks` may be given copies.
+    /// `own` says how others reach this worker, and `disks` may be given copies. The first copy
+    /// goes to `home`, if that is one of them, and else stays here.
     pub fn destination(
         &self,
         target: &TableTarget,
         own: Arc<Holder>,
         disks: &[Arc<Holder>],
+        place: InputPlace,
+        home: Option<DiskId>,
     ) -> Arc<dyn Destination> {
+        let first_holder = home.unwrap_or(own.disk);
         Arc::new(Table {
             store: self.clone(),
+            site: FileSite { first_holder, prefix: place.stripe.map(Stripe::prefix) },
             own,
             target: target.clone().into(),
             disks: disks.into(),
+            place,
         })
     }
 }
@@ -77,6 +85,18 @@ impl Destination for Table {
             self.store.0.hangs.check().map_err(|error| raise(Failure::Worker(error)))?;
         }
         Ok(Box::new(TableDraft { table: self.clone(), pending: Pending::default() }))
+    }
+
+    fn create_at(&self, site: FileSite) -> Raised<Box<dyn Draft>> {
+        Self { site, ..self.clone() }.create()
+    }
+
+    fn row_order(&self) -> &RowOrder {
+        &self.target.row_order
+    }
+
+    fn place(&self) -> InputPlace {
+        self.place
     }
 }
 
@@ -118,6 +138,7 @@ impl Pending {
 }
 
 impl Table {
+<<<<<<< main
     fn can_do_without_this_disk(&self) -> bool {
         self.disks.iter().filter(|it| it.disk != self.own.disk).count() >= self.target.copies
     }
@@ -133,6 +154,15 @@ impl Table {
 
     async fn publish(&self, pending: Pending) -> Result<File> {
         let id = FileId { write: self.target.write, part: rand::random() };
+||||||| base
+    async fn publish(self, incoming: Incoming) -> Result<File> {
+        let id = FileId { write: self.target.write, part: rand::random() };
+=======
+    async fn publish(self, incoming: Incoming) -> Result<File> {
+        let random = rand::random();
+        let id = FileId::new(self.target.write, self.site.prefix, random);
+        let turn = self.site.prefix.map_or(random as usize, |_| id.turn());
+>>>>>>> growth
         let mut provisional = Provisional { store: self.store.clone(), id: Some(id) };
         let sealing = self.store.on_disk(move |folder| {
             let incoming = pending.write_to(folder)?;
@@ -147,9 +177,9 @@ impl Table {
             stored: Some(Stored { id, checksum, holders, row_numbers: Vec::new() }),
             ..File::default()
         };
-        let keeps_own = self.disks.iter().any(|holder| holder.disk == self.own.disk);
+        let keeps_own = self.other_first_holder().is_none() && self.takes_copies();
         let syncing = self.store.on_disk(move |folder| folder.vouch_for(id, &admitted));
-        let copying = self.copy(held_by(vec![self.own.clone()]).into(), keeps_own);
+        let copying = self.copy(held_by(vec![self.own.clone()]).into(), keeps_own, turn);
         let ((), holders) = futures::try_join!(syncing.map_err(write_error), copying)?;
         if holders.contains(&self.own) {
             provisional.id = None;
@@ -157,11 +187,28 @@ impl Table {
         Ok(held_by(holders))
     }
 
+    fn takes_copies(&self) -> bool {
+        self.disks.iter().any(|holder| holder.disk == self.own.disk)
+    }
+
+    /// Set if the file belongs on another disk than this worker's, and that takes copies.
+    fn other_first_holder(&self) -> Option<&Arc<Holder>> {
+        self.disks.iter().find(|it| it.disk == self.site.first_holder && it.disk != self.own.disk)
+    }
+
     /// Has other disks keep the file, and returns all of its holders. For one that will not, it asks
     /// the next. Two copies share a zone only if no other zone takes one.
-    async fn copy(&self, file: Arc<File>, keeps_own: bool) -> Result<Vec<Arc<Holder>>> {
-        let (copies, turn) = (self.target.copies, rand::random::<u32>() as usize);
-        let mut candidates = self.store.others(around(&self.own, &self.disks, turn));
+    async fn copy(
+        &self,
+        file: Arc<File>,
+        keeps_own: bool,
+        turn: usize,
+    ) -> Result<Vec<Arc<Holder>>> {
+        let copies = self.target.copies;
+        let first = self.other_first_holder();
+        let near = around(first.unwrap_or(&self.own), &self.disks, turn);
+        let mut candidates =
+            self.store.others(first.cloned().into_iter().chain(near).collect::<Vec<_>>());
         let (mut holders, mut full, mut failures) = (Vec::new(), Vec::new(), 0);
         holders.extend(keeps_own.then(|| self.own.clone()));
         while holders.len() < copies && !candidates.is_empty() && failures < MOST_FAILURES {
@@ -182,6 +229,9 @@ impl Table {
                     }
                 }
             }
+        }
+        if holders.len() < copies && first.is_some() && self.takes_copies() {
+            holders.push(self.own.clone());
         }
         match full.first() {
             Some((_, error)) if holders.len() < copies && failures == 0 => {

@@ -3,8 +3,8 @@
 //! ```text
 //!   FileRows -> row groups and pages that statistics cannot rule out             (prune)
 //!            -> their bytes, if the file is far                                  (ahead)
-//!            -> decode the columns that filters read -> filter the rows          (row_filter)
-//!            -> decode the other columns, for the survivors only if they are few (row_group)
+//!            -> each filter in turn, its columns decoded for the rows still left (row_filter)
+//!            -> the other columns, decoded for the survivors only                (row_group)
 //! ```
 //!
 //! If there is no room for a page of every column, the columns go through the disk (staged).
@@ -17,6 +17,8 @@
 
 mod ahead;
 mod binding;
+mod bloom;
+mod candidates;
 mod claims;
 mod codec;
 mod columns;
@@ -24,20 +26,29 @@ mod conform;
 mod deltas;
 mod dictionary;
 mod files;
+mod filter;
 mod flat;
 mod handle;
 mod hybrid;
 pub mod infinity;
+mod integer_range;
 mod julian;
 mod kept;
+mod library_column;
 mod names;
 mod page_reader;
 mod pages;
+<<<<<<< main
 mod partition;
+||||||| base
+=======
+mod positions;
+>>>>>>> growth
 mod prune;
 mod requests;
 mod row_filter;
 mod row_group;
+mod row_list;
 mod rules;
 mod snappy;
 mod splitter;
@@ -76,7 +87,13 @@ pub use self::julian::Calendar;
 pub use self::kept::Kept;
 pub use self::names::{Renamed, check_belongs, check_distinct};
 pub use self::page_reader::verify_pages;
+<<<<<<< main
 pub use self::partition::{NULL_OF_DUCKDB, Partition, names_a_period};
+||||||| base
+=======
+use self::positions::PickedRows;
+pub use self::positions::columns_at;
+>>>>>>> growth
 use self::prune::{Pruner, Wanted};
 use self::row_filter::RowFilter;
 use self::row_group::{Progress, RowGroupScan};
@@ -103,6 +120,8 @@ pub struct Scan {
     pub source: Source,
     /// Every column that the output or a filter uses, with the type that it must have.
     pub fields: SchemaRef,
+    /// The field that is [`ROW_POSITION`](pivotwell_protocol::ROW_POSITION), if one is.
+    pub position_field: Option<usize>,
     pub pieces: Vec<FileRows>,
     /// The filters see only the rows that it takes.
     pub sample: Option<TableSample>,
@@ -188,21 +207,23 @@ enum Input {
 
 impl Cursor {
     fn new(scan: Arc<Scan>, output: SchemaRef, context: &TaskContext) -> Result<Self> {
-        let mut filters = scan.filters.clone();
+        let mut key_tests = Vec::new();
         let mut conditions = scan.filters.clone();
         for (field, filter) in &scan.runtime_filters {
             let key = Arc::new(Column::new(scan.fields.field(*field).name(), *field));
             conditions.extend(filter.bounds().map(|bounds| prune::between(key.clone(), bounds)));
-            filters.push(filter.predicate(key));
+            key_tests.extend(filter.tests_rows().then(|| filter.predicate(key)));
         }
         let hopeless = scan.runtime_filters.iter().any(|(_, filter)| filter.is_empty());
         let pieces = scan.pieces.iter().filter(|piece| !hopeless && !piece.rows.is_empty());
+        let picked = PickedRows::of(&scan);
+        let pieces = pieces.filter(|piece| picked.may_have_any(piece.positions()));
         let batch_rows = context.session_config().batch_size();
         let pool_bytes = match context.memory_pool().memory_limit() {
             MemoryLimit::Finite(bytes) => bytes,
             _ => usize::MAX,
         };
-        let (row_filter, pieces) = (RowFilter::new(&scan, &filters)?, pieces.cloned().collect());
+        let (row_filter, pieces) = (RowFilter::new(&scan, &key_tests)?, pieces.cloned().collect());
         let reservation = |name| MemoryConsumer::new(name).register(context.memory_pool());
         let used = |field: &usize| row_filter.reads(*field) || scan.output.contains(field);
         let input = match &scan.source {
@@ -210,10 +231,14 @@ impl Cursor {
                 let ahead = Ahead::new(
                     (files.clone(), stored.clone()),
                     pieces,
-                    Pruner::new(&scan.fields, conditions).sampling(scan.sample),
+                    Pruner::new(&scan.fields, conditions)
+                        .with_keys(&scan.runtime_filters)
+                        .picking(picked)
+                        .sampling(scan.sample),
                     (0..scan.fields.fields().len()).filter(used).collect(),
                     reservation("read-ahead"),
                     pool_bytes,
+                    !scan.runtime_filters.is_empty(),
                 );
                 Input::Files(Box::new(ahead), decoders.clone())
             }
@@ -265,17 +290,17 @@ impl Cursor {
                 let (rows, sample) = (self.shape.batch_rows, self.shape.scan.sample.as_ref());
                 let batch = text.next(rows, sample, &self.reservation).await?;
                 return batch
-                    .map_or(Ok(Progress::Done), |it| sift(it, &self.shape, &self.row_filter));
+                    .map_or(Ok(Progress::Done), |it| sift(it, &self.shape, &mut self.row_filter));
             }
-            Input::Computed(pieces) => return compute(pieces, &self.shape, &self.row_filter),
+            Input::Computed(pieces) => return compute(pieces, &self.shape, &mut self.row_filter),
         };
         if let Some((file, reading)) = &mut self.reading {
             if ahead.awaits_footers() {
                 ahead.advance(&mut Context::from_waker(Waker::noop()))?;
             }
             let progress = match reading {
-                Reading::Direct(it) => it.step(file, &self.shape, &self.row_filter),
-                Reading::Staged(it) => it.step(file, &self.shape, &self.row_filter),
+                Reading::Direct(it) => it.step(file, &self.shape, &mut self.row_filter),
+                Reading::Staged(it) => it.step(file, &self.shape, &mut self.row_filter),
             };
             if !matches!(progress, Ok(Progress::Working)) {
                 file.handle.ranges().verify_unchanged().map_err(raise)?;
@@ -331,7 +356,7 @@ impl Cursor {
         let reading = match is_staged {
             true => Reading::Staged(Box::new(StagedScan::new(wanted, fields, shape)?)),
             false => {
-                Reading::Direct(Box::new(RowGroupScan::new(&file, wanted, shape, row_filter)?))
+                Reading::Direct(Box::new(RowGroupScan::new(&file, &wanted, shape, row_filter)?))
             }
         };
         self.reading = Some((file, reading));
@@ -343,7 +368,7 @@ impl Cursor {
 fn compute(
     pieces: &mut VecDeque<FileRows>,
     shape: &Shape,
-    row_filter: &RowFilter,
+    row_filter: &mut RowFilter,
 ) -> Result<Progress> {
     let (Source::Computed(make), Some(piece)) = (&shape.scan.source, pieces.pop_front()) else {
         return Ok(Progress::Done);
@@ -362,9 +387,7 @@ fn compute(
 }
 
 /// `batch` has all of the scan's fields.
-fn sift(batch: RecordBatch, shape: &Shape, row_filter: &RowFilter) -> Result<Progress> {
+fn sift(batch: RecordBatch, shape: &Shape, row_filter: &mut RowFilter) -> Result<Progress> {
     let columns = batch.columns().iter().cloned().map(Some).collect();
-    let sifted = row_filter.sift(columns, batch.num_rows())?;
-    let (batch, _) = sifted.finish(&shape.scan.output, &shape.output)?;
-    Ok(Progress::of(batch))
+    Ok(Progress::of(row_filter.filter_decoded(columns, batch.num_rows(), &shape.output)?))
 }

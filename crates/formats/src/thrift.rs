@@ -124,6 +124,18 @@ pub fn varint(input: &mut impl Read) -> io::Result<u64> {
     Err(io::ErrorKind::InvalidData.into())
 }
 
+/// [`varint`] for the heads of runs and blocks, which mostly have one byte.
+#[inline(always)]
+pub fn varint_of_slice(input: &mut &[u8]) -> io::Result<u64> {
+    match **input {
+        [only @ ..0x80, ref rest @ ..] => {
+            *input = rest;
+            Ok(only.into())
+        }
+        _ => varint(input),
+    }
+}
+
 fn byte(input: &mut impl Read) -> io::Result<u8> {
     let mut byte = [0];
     input.read_exact(&mut byte).map(|()| byte[0])

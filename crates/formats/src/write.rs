@@ -5,7 +5,12 @@
 //! have written is named nowhere.
 
 mod checksums;
+mod clusters;
+mod encodings;
 mod pages;
+mod series;
+mod shape;
+mod strays;
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -13,34 +18,47 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{DataFusionError, Result};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::{
+    MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
+};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use futures::TryStreamExt;
 use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt};
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
-use parquet::basic::{Compression, Encoding, Type};
+use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
-use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
-use parquet::schema::types::SchemaDescriptor;
-use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
+use parquet::file::properties::WriterProperties;
+use pivotwell_protocol::{
+    Bytes, Csv, Error, Failure, File, FileSite, InputPlace, RowOrder, Rows, SqlState,
+};
+use pivotwell_snapshot::{FileShape, RowGroup, WrittenFile};
 
 use self::checksums::CheckedWriter;
+use self::clusters::Clusters;
+use self::encodings::FirstRows;
 use self::pages::TightPages;
+use self::series::FileSeries;
+use self::strays::StraySplitter;
 use crate::csv::{Print, encode_header, encode_rows};
 use crate::intervals::Form;
 use pivotwell_runtime::batch::cast_strictly;
 use pivotwell_runtime::disk::unwritable;
 use pivotwell_runtime::failure::raise;
+<<<<<<< main
 use pivotwell_runtime::nul_bytes::check_no_nul;
 use pivotwell_runtime::pace::Pace;
+||||||| base
+use pivotwell_runtime::pace::Pace;
+=======
+>>>>>>> growth
 
 /// The type of the one column of the result.
 pub const WRITTEN_FILE: DataType = DataType::Binary;
 
 /// A slice that writes more than this goes on in another file.
-const LARGEST_FILE_BYTES: usize = 128 << 20;
+const LARGEST_FILE_BYTES: usize = 512 << 20;
 const ROW_GROUP_ROWS: usize = 1 << 18;
 /// A row group is held in memory until it is complete.
 const ROW_GROUP_BYTES: usize = 32 << 20;
@@ -51,9 +69,8 @@ const LARGEST_FOOTER_BYTES: usize = 8 << 20;
 /// Each dictionary takes some 70 KiB while it is empty. More would leave a row group no room for rows.
 const MOST_DICTIONARIES: usize = 256;
 const DICTIONARY_BYTES: usize = 128 << 10;
-const INTEGER_DICTIONARY_BYTES: usize = 16 << 10;
-/// A stored page is compressed only if that leaves less than this share of it.
-const WORTH_COMPRESSING: f64 = 0.9;
+/// A first batch of up to this size waits for the next, to learn whether the file will be small.
+const SMALL_BATCH_BYTES: usize = 1 << 20;
 
 /// Where files are made.
 pub trait Destination: Send + Sync {
@@ -68,6 +85,19 @@ pub trait Destination: Send + Sync {
     /// What a draft holds in memory.
     fn draft_bytes(&self) -> usize {
         0
+    }
+
+    /// The same as [`Self::create`], for a file that should lie beside another.
+    fn create_at(&self, _: FileSite) -> Result<Box<dyn Draft>> {
+        self.create()
+    }
+
+    fn row_order(&self) -> &RowOrder {
+        &RowOrder::Kept
+    }
+
+    fn place(&self) -> InputPlace {
+        InputPlace::default()
     }
 }
 
@@ -91,7 +121,7 @@ pub trait Draft: Write + Send {
 /// Writes all of `batches`, whose columns are those of `schema` by position. With no rows, there
 /// is no file. The batch that it returns has the one column of `result`.
 pub async fn write_files(
-    mut batches: SendableRecordBatchStream,
+    batches: SendableRecordBatchStream,
     schema: SchemaRef,
     refuses_nul: bool,
     destination: Arc<dyn Destination>,
@@ -99,16 +129,39 @@ pub async fn write_files(
     result: SchemaRef,
     context: Arc<TaskContext>,
 ) -> Result<RecordBatch> {
-    let consumer = MemoryConsumer::new("writing a file").with_can_spill(true);
-    let reservation = consumer.register(context.memory_pool());
     let draft = MemoryConsumer::new("sending a file").register(context.memory_pool());
     draft.try_grow(destination.draft_bytes())?;
-    let begin = || Writer::begin(destination.create()?, &schema, destination.csv(), print);
-    let (mut open, mut written, mut pace) = (None, Vec::new(), Pace::new());
-    while let Some(batch) = batches.try_next().await? {
-        if batch.num_rows() == 0 {
+    let series = || FileSeries::new(destination.as_ref(), print, context.memory_pool());
+    let (mut files, mut written) = (series(), Vec::new());
+    let sets_apart = *destination.row_order() == RowOrder::StraysApart;
+    let mut splitter = sets_apart.then(|| StraySplitter::new(&schema, context.memory_pool()));
+    let mut batches = Some(Box::pin(batches.peekable()));
+    while let Some(input) = &mut batches {
+        let batch = match input.try_next().await? {
+            Some(batch) if batch.num_rows() == 0 => continue,
+            batch => batch.map(|batch| named(batch, &schema)).transpose()?,
+        };
+        let is_last = match &batch {
+            Some(batch) => {
+                let is_small =
+                    !files.is_open() && batch.get_array_memory_size() < SMALL_BATCH_BYTES;
+                is_small && input.as_mut().peek().await.is_none()
+            }
+            None => true,
+        };
+        // The input gives its memory back before the last rows are encoded.
+        batches.take_if(|_| is_last);
+        let Some(splitter) = &mut splitter else {
+            files.write(Vec::from_iter(batch), is_last).await?;
             continue;
+        };
+        files.write(splitter.push(batch, is_last)?, is_last).await?;
+        if let Some((key, strays)) = splitter.take_strays(is_last)? {
+            let mut apart = series().of_strays(key);
+            apart.write(strays, true).await?;
+            written.append(&mut apart.written);
         }
+<<<<<<< main
         let batch = named(batch, &schema)?;
         if refuses_nul {
             check_no_nul(&batch, &schema).map_err(|error| raise(Failure::Query(error)))?;
@@ -127,10 +180,35 @@ pub async fn write_files(
     drop(batches);
     if let Some(writer) = open {
         written.push(writer.finish(&reservation).await?);
+||||||| base
+        let mut writer = open.take().map_or_else(begin, Ok)?;
+        writer.append(&named(batch, &schema)?, &reservation)?;
+        if writer.bytes_written() < LARGEST_FILE_BYTES
+            && writer.footer_bytes() < LARGEST_FOOTER_BYTES
+        {
+            open = Some(writer);
+        } else {
+            written.push(writer.finish(&reservation).await?);
+        }
+        pace.tick().await;
     }
+    drop(batches);
+    if let Some(writer) = open {
+        written.push(writer.finish(&reservation).await?);
+=======
+>>>>>>> growth
+    }
+    written.append(&mut files.written);
     let encoded = written.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>();
     let encoded = encoded.map_err(|cause| DataFusionError::Internal(cause.to_string()))?;
     Ok(RecordBatch::try_new(result, vec![Arc::new(BinaryArray::from_iter_values(encoded))])?)
+}
+
+fn size_of_pool(pool: &dyn MemoryPool) -> usize {
+    match pool.memory_limit() {
+        MemoryLimit::Finite(bytes) => bytes,
+        _ => usize::MAX,
+    }
 }
 
 /// The files that a batch of the result names.
@@ -160,21 +238,39 @@ pub fn value_bytes(footer: &ParquetMetaData) -> Vec<Bytes> {
 pub struct Writer(Encoder);
 
 enum Encoder {
-    Parquet(Parquet, SchemaRef, Form),
+    Parquet(Parquet, SchemaRef, Form, Clusters),
     Csv { draft: Box<dyn Draft>, csv: Csv, print: Print, rows: Rows, bytes: usize },
 }
 
 impl Writer {
     pub fn begin(
-        mut draft: Box<dyn Draft>,
+        draft: Box<dyn Draft>,
         schema: &SchemaRef,
         csv: Option<&Csv>,
         print: Print,
     ) -> Result<Self> {
+        let rows = &RecordBatch::new_empty(schema.clone());
+        Self::begin_for(
+            draft,
+            FirstRows { rows, are_all: false, pool_bytes: usize::MAX, group_rows: ROW_GROUP_ROWS },
+            csv,
+            print,
+        )
+    }
+
+    /// Suits the file's encodings to its `first_rows`, which it does not write.
+    fn begin_for(
+        mut draft: Box<dyn Draft>,
+        first_rows: FirstRows<'_>,
+        csv: Option<&Csv>,
+        print: Print,
+    ) -> Result<Self> {
+        let schema = first_rows.rows.schema_ref();
         let Some(csv) = csv.cloned() else {
             let form = if draft.is_for_scans() { Form::Stored } else { Form::Portable };
             let schema = form.schema(schema)?;
-            return Ok(Self(Encoder::Parquet(begin(draft, &schema)?, schema, form)));
+            let (writer, clusters) = (begin(draft, &schema, first_rows)?, Clusters::new(&schema));
+            return Ok(Self(Encoder::Parquet(writer, schema, form, clusters)));
         };
         let mut header = Vec::new();
         encode_header(schema, &csv, &mut header);
@@ -186,8 +282,10 @@ impl Writer {
 
     pub fn append(&mut self, batch: &RecordBatch, reservation: &MemoryReservation) -> Result<()> {
         match &mut self.0 {
-            Encoder::Parquet(writer, schema, form) => {
-                append(writer, &named(form.batch(batch)?, schema)?, reservation)
+            Encoder::Parquet(writer, schema, form, clusters) => {
+                let batch = named(form.batch(batch)?, schema)?;
+                append(writer, &batch, reservation)?;
+                clusters.observe(&batch, writer.written().0)
             }
             Encoder::Csv { draft, csv, print, rows, bytes } => {
                 let mut text = Vec::new();
@@ -206,6 +304,17 @@ impl Writer {
         }
     }
 
+    fn end_row_group(&mut self) -> Result<()> {
+        let Encoder::Parquet(writer, schema, _, clusters) = &mut self.0 else { return Ok(()) };
+        writer.end_row_group().map_err(failed)?;
+        clusters.observe(&RecordBatch::new_empty(schema.clone()), writer.written().0)
+    }
+
+    /// Those that are complete.
+    fn row_groups(&self) -> usize {
+        if let Encoder::Parquet(writer, ..) = &self.0 { writer.written().0.len() } else { 0 }
+    }
+
     /// What it holds of the row groups that are complete. That is not in its reservation.
     pub fn footer_bytes(&self) -> usize {
         let Encoder::Parquet(writer, ..) = &self.0 else { return 0 };
@@ -216,16 +325,14 @@ impl Writer {
     /// Publishes the file.
     pub async fn finish(self, reservation: &MemoryReservation) -> Result<WrittenFile> {
         match self.0 {
-            Encoder::Parquet(writer, schema, _) => finish(writer, &schema, reservation).await,
+            Encoder::Parquet(writer, schema, _, clusters) => {
+                finish(writer, &schema, &clusters, reservation).await
+            }
             Encoder::Csv { draft, rows, bytes, .. } => {
-                let (file, row_groups) =
-                    (draft.publish().await?, vec![(rows, Bytes(bytes as u64))]);
-                Ok(WrittenFile {
-                    file,
-                    row_groups,
-                    value_bytes: Vec::new(),
-                    zones: Default::default(),
-                })
+                let all =
+                    RowGroup { rows, decoded_size: Bytes(bytes as u64), ..RowGroup::default() };
+                let (file, shape) = (draft.publish().await?, FileShape::new([all], 1));
+                Ok(WrittenFile { file, shape, ..WrittenFile::default() })
             }
         }
     }
@@ -235,7 +342,8 @@ impl Writer {
 struct Lent(Option<Box<dyn Draft>>);
 
 enum Parquet {
-    Stored(Box<ArrowWriter<Lent>>),
+    /// With what it holds for an empty row group.
+    Stored(Box<ArrowWriter<Lent>>, usize),
     Exported(Box<CheckedWriter<Lent>>),
 }
 
@@ -243,14 +351,14 @@ impl Parquet {
     /// Returns the bytes that the row group now holds.
     fn write(&mut self, batch: &RecordBatch) -> Result<usize, ParquetError> {
         match self {
-            Self::Stored(writer) => writer.write(batch).map(|()| writer.memory_size()),
+            Self::Stored(writer, _) => writer.write(batch).map(|()| writer.memory_size()),
             Self::Exported(writer) => writer.write(batch).map(|()| writer.memory_size()),
         }
     }
 
     fn end_row_group(&mut self) -> Result<(), ParquetError> {
         match self {
-            Self::Stored(writer) => writer.flush(),
+            Self::Stored(writer, _) => writer.flush(),
             Self::Exported(writer) => writer.flush(),
         }
     }
@@ -258,7 +366,7 @@ impl Parquet {
     /// The row groups that are complete, and the bytes of the file so far.
     fn written(&self) -> (&[RowGroupMetaData], usize) {
         match self {
-            Self::Stored(writer) => (writer.flushed_row_groups(), writer.bytes_written()),
+            Self::Stored(writer, _) => (writer.flushed_row_groups(), writer.bytes_written()),
             Self::Exported(writer) => {
                 (writer.file.flushed_row_groups(), writer.file.bytes_written())
             }
@@ -267,7 +375,7 @@ impl Parquet {
 
     fn finish(self) -> Result<(ParquetMetaData, Option<Box<dyn Draft>>), ParquetError> {
         match self {
-            Self::Stored(mut writer) => {
+            Self::Stored(mut writer, _) => {
                 let footer = writer.finish()?;
                 writer.sync()?;
                 Ok((footer, writer.inner_mut().0.take()))
@@ -289,48 +397,28 @@ impl Write for Lent {
     }
 }
 
-fn begin(draft: Box<dyn Draft>, schema: &SchemaRef) -> Result<Parquet> {
+fn begin(draft: Box<dyn Draft>, schema: &SchemaRef, first_rows: FirstRows<'_>) -> Result<Parquet> {
     let leaves = ArrowSchemaConverter::new().convert(schema).map_err(failed)?;
     let portable = WriterProperties::builder()
         .set_dictionary_enabled(leaves.num_columns() <= MOST_DICTIONARIES)
         .set_compression(Compression::SNAPPY)
-        .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
+        .set_max_row_group_row_count(Some(first_rows.group_rows))
         .set_dictionary_page_size_limit(DICTIONARY_BYTES);
     let (is_for_scans, out, schema) = (draft.is_for_scans(), Lent(Some(draft)), schema.clone());
     let writer = match is_for_scans {
         true => {
+            let (properties, empty_bytes) = encodings::for_scans(portable, &leaves, first_rows);
             let options = ArrowWriterOptions::new()
-                .with_properties(for_scans(portable, &leaves).build())
+                .with_properties(properties.build())
                 .with_page_store_factory(Arc::new(TightPages::default()));
             ArrowWriter::try_new_with_options(out, schema, options)
-                .map(Box::new)
-                .map(Parquet::Stored)
+                .map(|writer| Parquet::Stored(Box::new(writer), empty_bytes))
         }
         false => {
             CheckedWriter::new(out, schema, portable.build()).map(Box::new).map(Parquet::Exported)
         }
     };
     writer.map_err(failed)
-}
-
-/// Integers of many values are smaller and quicker to decode as differences. Those of 32 bits are
-/// left alone: the scan must look each such page over before it is decoded.
-fn for_scans(
-    portable: WriterPropertiesBuilder,
-    leaves: &SchemaDescriptor,
-) -> WriterPropertiesBuilder {
-    let integers = leaves.columns().iter().filter(|it| it.physical_type() == Type::INT64);
-    // Only a page of the second version can stay uncompressed, as packed numbers mostly should.
-    let quick = portable
-        .set_compression(Compression::LZ4_RAW)
-        .set_writer_version(WriterVersion::PARQUET_2_0)
-        .set_encoding(Encoding::PLAIN)
-        .set_data_page_v2_compression_ratio_threshold(WORTH_COMPRESSING);
-    integers.fold(quick, |properties, leaf| {
-        properties
-            .set_column_encoding(leaf.path().clone(), Encoding::DELTA_BINARY_PACKED)
-            .set_column_dictionary_page_size_limit(leaf.path().clone(), INTEGER_DICTIONARY_BYTES)
-    })
 }
 
 fn named(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
@@ -354,7 +442,8 @@ fn append(
     reservation: &MemoryReservation,
 ) -> Result<()> {
     let held = writer.write(batch).map_err(failed)?;
-    if held > ROW_GROUP_BYTES || reservation.try_resize(held).is_err() {
+    let empty_bytes = if let Parquet::Stored(_, bytes) = writer { *bytes } else { 0 };
+    if held > empty_bytes + ROW_GROUP_BYTES || reservation.try_resize(held).is_err() {
         writer.end_row_group().map_err(failed)?;
         reservation.free();
     }
@@ -364,17 +453,14 @@ fn append(
 async fn finish(
     writer: Parquet,
     schema: &SchemaRef,
+    clusters: &Clusters,
     reservation: &MemoryReservation,
 ) -> Result<WrittenFile> {
     let (footer, draft) = writer.finish().map_err(failed)?;
     let draft = draft.ok_or_else(|| DataFusionError::Internal("a file ended twice".into()))?;
     reservation.free();
-    let row_groups = footer.row_groups().iter();
-    let row_groups =
-        row_groups.map(|it| (Rows(it.num_rows() as u64), Bytes(it.total_byte_size() as u64)));
-    let (row_groups, value_bytes) = (row_groups.collect(), value_bytes(&footer));
-    let zones = pivotwell_runtime::zones::of_footer(&footer, schema).into();
-    Ok(WrittenFile { file: draft.publish().await?, row_groups, zones, value_bytes })
+    let (shape, value_bytes) = (shape::of_footer(&footer, schema, clusters), value_bytes(&footer));
+    Ok(WrittenFile { file: draft.publish().await?, shape, value_bytes, ..WrittenFile::default() })
 }
 
 fn failed(error: ParquetError) -> DataFusionError {

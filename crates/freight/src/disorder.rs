@@ -3,13 +3,15 @@
 //! A seeded permutation gives every place a rank. The places with the lowest ranks swap their rows
 //! in pairs. So the row at any place is found without making the others, and none is lost.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Error, Freight, Table};
 
 /// Four rounds make a Feistel network indistinguishable from a random permutation.
 const ROUNDS: u64 = 4;
 
 /// The share of each table's rows that are not at their place in the order of time.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Disorder(pub(crate) f64);
 
 impl Disorder {

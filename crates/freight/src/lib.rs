@@ -162,7 +162,7 @@ impl Freight {
     }
 
     /// The rows that the disorder puts at these places.
-    fn batches_at(
+    pub fn batches_at(
         self,
         table: Table,
         places: Range<u64>,

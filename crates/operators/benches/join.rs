@@ -16,7 +16,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use pivotwell_operators::join::{BuildSide, JoinExec};
 use pivotwell_operators::runtime_filter::KeyFilter;
-use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Rows, Side, Size};
+use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Rows, Side};
 use pivotwell_runtime::exec::Exec;
 
 #[global_allocator]
@@ -118,7 +118,8 @@ impl Case {
             kind,
             keys: (1..probe.schema().fields().len() as u32).map(key).collect(),
             residual: vec![],
-            build: Build { side: vec![], columns: vec![], size: Size::default(), broadcast: None },
+            algorithm: Default::default(),
+            build: Build::default(),
             marks: None,
             output: output.map(|(_, column)| column).collect(),
         };

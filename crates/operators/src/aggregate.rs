@@ -1,17 +1,20 @@
-//! Grouping by keys that fit in one word, in front of DataFusion's general aggregate.
+//! Grouping by numbers and texts, in front of DataFusion's general aggregate.
 //!
 //! ```text
-//!   keys -> a digit each -> one code -> its group -> DataFusion's accumulators
-//!                |                          |
-//!            too wide                  refused memory
-//!                +-----> the states so far, and the rest of the input, go to DataFusion
+//!   keys -> one code, of digits or a hash -> its group -> DataFusion's accumulators
+//!                     |                                         |
+//!            two keys have one hash                       refused memory
+//!                     +---> the states so far, and the rest of the input, go to DataFusion
 //! ```
 //!
 //! So it never spills, and never fails for want of memory. A partial aggregate whose rows seldom
 //! share a group passes them on as they are, and tries again further on.
 
+mod count;
 mod digit;
 mod groups;
+mod key_column;
+mod payoff;
 mod sets;
 mod strings;
 mod table;
@@ -36,15 +39,11 @@ use datafusion::physical_plan::aggregates::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub(crate) use self::groups::Groups;
+pub(crate) use self::payoff::Payoff;
 use self::sets::SetsExec;
 use crate::handover::{Handover, feed, in_batches};
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
-
-/// A partial aggregate is judged after this many rows. If more than this share of them began a
-/// group, the next so many are not grouped.
-const TRIAL_ROWS: usize = 1 << 17;
-const USELESS_PERCENT: usize = 80;
-const REST_ROWS: usize = 1 << 21;
+use pivotwell_runtime::lanes::are_few;
 
 /// A plan with the rows of `general`.
 pub fn accelerated(general: AggregateExec) -> Result<Plan> {
@@ -59,8 +58,8 @@ pub fn accelerated(general: AggregateExec) -> Result<Plan> {
         AggregateMode::Final | AggregateMode::Single => keys.is_single(),
         _ => false,
     };
-    let has_digits = !types.is_empty() && Groups::new(&types).is_some();
-    if !suits || !has_digits || !general.aggr_expr().iter().all(is_plain) {
+    let has_known_keys = !types.is_empty() && Groups::new(&types).is_some();
+    if !suits || !has_known_keys || !general.aggr_expr().iter().all(is_plain) {
         return Ok(Arc::new(general));
     }
     if !keys.is_single() {
@@ -101,7 +100,7 @@ impl Exec for GroupExec {
             shape: self.0.clone(),
             context,
             rows: 0,
-            resting_rows: 0,
+            payoff: Payoff::default(),
         };
         let next = |own: Option<Grouping>| async {
             let Some(own) = own else { return Ok(None) };
@@ -167,7 +166,7 @@ struct Grouping {
     reservation: MemoryReservation,
     /// Those that are in the groups.
     rows: usize,
-    resting_rows: usize,
+    payoff: Payoff,
 }
 
 impl Grouping {
@@ -177,20 +176,19 @@ impl Grouping {
         let mut found = Vec::new();
         while let Some(batch) = self.input.try_next().await? {
             let keys = self.shape.keys(&batch)?;
-            if self.resting_rows > 0 {
-                self.resting_rows = self.resting_rows.saturating_sub(batch.num_rows());
+            if self.payoff.rests(batch.num_rows()) {
                 return Ok((stream::iter([self.ungrouped(keys, &batch)]).boxed(), Some(self)));
             }
-            if !self.groups.find(&keys, batch.num_rows(), &mut found) {
+            if !self.groups.find(&keys, batch.num_rows(), &mut found)? {
                 return Ok((self.hand_over(Some(batch))?, None));
             }
             self.accumulate(&batch, &found)?;
             if self.reservation.try_resize(self.bytes_needed()).is_err() {
                 return Ok((self.hand_over(None)?, None));
             }
-            let is_useless = self.groups.len() * 100 > self.rows * USELESS_PERCENT;
-            if mode == AggregateMode::Partial && self.rows >= TRIAL_ROWS && is_useless {
-                self.resting_rows = REST_ROWS;
+            if mode == AggregateMode::Partial && self.payoff.gives_up(self.rows, self.groups.len())
+            {
+                self.payoff.spare_hot_group(&mut found);
                 return Ok((self.drain(&schema, true)?, Some(self)));
             }
         }
@@ -202,8 +200,13 @@ impl Grouping {
         let count = self.groups.len();
         for (at, accumulator) in self.accumulators.iter_mut().enumerate() {
             let (values, filter) = self.shape.call(at, batch)?;
+            let counts = self.shape.general.aggr_expr()[at].fun().name() == "count";
             match self.shape.mode() {
                 AggregateMode::Final => accumulator.merge_batch(&values, found, count)?,
+                _ if counts && are_few(count, found.len()) => {
+                    let state = count::by_group(&values, filter.as_ref(), found, count);
+                    accumulator.merge_batch(&[state], &Vec::from_iter(0..count), count)?
+                }
                 _ => accumulator.update_batch(&values, found, filter.as_ref(), count)?,
             }
         }

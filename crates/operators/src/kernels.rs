@@ -4,7 +4,12 @@
 mod decimals;
 mod logic;
 mod moments;
+mod narrow_decimals;
+mod row_list;
+#[cfg(test)]
+mod tests;
 mod text;
+mod text_parts;
 
 use std::fmt;
 use std::sync::Arc;
@@ -19,16 +24,22 @@ use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use pivotwell_visit::TreeNode;
 
 pub use self::decimals::widen;
+pub use self::logic::never_fails;
 pub use self::moments::micros_a_tick;
+use self::text_parts::Part;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
 /// An expression with the same values, and no more errors. No test that a scan could skip by is
-/// replaced, but for casts that [`with_stock_casts`] puts back.
+/// replaced, but for long lists of rows, and casts that [`with_stock_casts`] puts back.
 pub fn accelerated(expr: Expr, input: &Schema) -> Result<Expr> {
-    let rewritten = expr.transform_up(|expr| {
+    let with_lookups = expr.transform_down(|expr| {
+        Ok(row_list::lookup(&expr, input).map_or(Transformed::no(expr), Transformed::yes))
+    })?;
+    let rewritten = with_lookups.data.transform_up(|expr| {
         let own = arithmetic(&expr, input)
             .or_else(|| search(&expr, input))
+            .or_else(|| part_of_text(&expr, input))
             .or_else(|| cast_of_moment(&expr, input))
             .or_else(|| logic::guard(&expr, input));
         Ok(match own {
@@ -81,6 +92,8 @@ enum Kernel {
         negated: bool,
     },
     Position,
+    PositionOf(String),
+    Cut(Part),
     Guard {
         op: Operator,
         tries_all_rows: bool,
@@ -123,10 +136,25 @@ fn search(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
         return suits.then(|| (kernel, vec![like.expr().clone()]));
     }
     let call = expr.downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == "strpos")?;
-    // DataFusion searches well for a constant.
-    let is_column_of_text = |it: &Expr| is_text(it) && it.downcast_ref::<Literal>().is_none();
-    let suits = call.return_type() == &DataType::Int32 && call.args().iter().all(is_column_of_text);
-    suits.then(|| (Kernel::Position, call.args().to_vec()))
+    let [texts, wanted] = call.args() else { return None };
+    if call.return_type() != &DataType::Int32 || !is_text(texts) || texts.is::<Literal>() {
+        return None;
+    }
+    match wanted.downcast_ref::<Literal>() {
+        Some(it) => {
+            Some((Kernel::PositionOf(it.value().try_as_str()??.into()), vec![texts.clone()]))
+        }
+        None => is_text(wanted).then(|| (Kernel::Position, call.args().to_vec())),
+    }
+}
+
+fn part_of_text(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
+    let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
+    let (texts, others) = call.args().split_first()?;
+    let constants = others.iter().map(|it| it.downcast_ref().map(Literal::value));
+    let part = Part::of_call(call.name(), &constants.collect::<Option<Vec<_>>>()?)?;
+    let are_views = [call.return_type(), &texts.data_type(input).ok()?] == [&DataType::Utf8View; 2];
+    (are_views && !texts.is::<Literal>()).then(|| (Kernel::Cut(part), vec![texts.clone()]))
 }
 
 impl PhysicalExpr for KernelExpr {
@@ -139,20 +167,23 @@ impl PhysicalExpr for KernelExpr {
     }
 
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
-        if let (&Kernel::Guard { op, tries_all_rows }, [left, right]) =
-            (&self.kernel, &self.operands[..])
-        {
-            return logic::evaluate([left, right], op, tries_all_rows, batch);
+        match (&self.kernel, &self.operands[..]) {
+            (&Kernel::Guard { op, tries_all_rows }, [left, right]) => {
+                return logic::evaluate([left, right], op, tries_all_rows, batch);
+            }
+            (&Kernel::Arithmetic(op), [left, right]) => {
+                return narrow_decimals::evaluate([left, right], op, &self.data_type, batch);
+            }
+            _ => {}
         }
         let values = self.operands.iter().map(|operand| operand.evaluate(batch));
         let array = |value: &ColumnarValue| value.to_array(batch.num_rows());
         let result = match (&self.kernel, &values.collect::<Result<Vec<_>>>()?[..]) {
-            (Kernel::Arithmetic(op), [a, b]) => {
-                return decimals::compute(a, *op, b, &self.data_type);
-            }
+            (Kernel::Cut(part), [texts]) => part.of_each(&array(texts)?),
             (Kernel::Widen, [integers]) => decimals::widen(&array(integers)?, &self.data_type),
             (Kernel::Moment, [moments]) => moments::convert(&array(moments)?, &self.data_type)?,
             (Kernel::Like { pieces, negated }, [it]) => text::like(&array(it)?, pieces, *negated),
+            (Kernel::PositionOf(wanted), [it]) => text::positions_of_constant(&array(it)?, wanted),
             (Kernel::Position, [texts, wanted]) => text::positions(&array(texts)?, &array(wanted)?),
             _ => return internal_err!("{self} has the wrong number of operands"),
         };

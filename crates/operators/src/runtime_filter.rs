@@ -3,12 +3,16 @@
 //! A filter may pass any row, but drops only one whose key is NULL or is not among the side's.
 //! Integer keys that lie close together go into an exact bitmap, and all others into a Bloom filter.
 
+mod few_keys;
+mod folded;
+
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::{Result, ScalarValue, internal_err};
@@ -17,28 +21,44 @@ use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::{Accumulator, ColumnarValue};
 use datafusion::physical_expr::PhysicalExpr;
 use futures::TryStreamExt;
-use pivotwell_protocol::{Bytes, Rows};
+use pivotwell_protocol::{Bytes, Rows, Span};
 
+pub use self::few_keys::FewKeys;
+use self::folded::FoldedBitmap;
+use crate::join::Picker;
 use crate::join::packing::{self, Packing};
+use pivotwell_runtime::bits::set_offsets;
 use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::zones;
 
 const BLOOM_BITS_PER_KEY: u64 = 16;
 
 /// A bitmap may take this much for each key, or [`SMALL_BITMAP_BITS`] in all.
 const BITMAP_BITS_PER_KEY: u64 = 128;
 const SMALL_BITMAP_BITS: u64 = 1 << 23;
+const MOST_BITMAP_BITS: u64 = 1 << 31;
 
 /// The keys of a sealed side. It is built once on a worker, and shared by its tasks.
 pub struct KeyFilter {
     key_type: DataType,
     bounds: Option<(ScalarValue, ScalarValue)>,
     members: Members,
+    few: Option<FewKeys>,
+    spans: Option<Vec<Span>>,
     empty: bool,
 }
 
 enum Members {
-    Exact { packing: Packing, bits: Vec<u64> },
-    Bloom(Bloom),
+    Exact {
+        packing: Packing,
+        bits: Vec<u8>,
+    },
+    /// Integers are hashed only if they pass the bitmap.
+    Bloom(Bloom, Option<FoldedBitmap>),
+    /// Any integer in this range may be a key.
+    Between(RangeInclusive<i128>),
+    /// Only the spans of the keys are known.
+    Unknown,
 }
 
 impl KeyFilter {
@@ -55,20 +75,21 @@ impl KeyFilter {
             fields => return internal_err!("a filter has one key, not {}", fields.len()),
         };
         let mut extremes = Extremes::new(&key_type)?;
-        let mut bloom = Bloom::new(rows);
+        let mut bloom = None;
         // Whether integers fit a bitmap is known only when all have been seen.
         let (is_integer, mut integers) = (packing::is_integer(&key_type), Vec::new());
-        let mut empty = true;
+        let (mut empty, mut few) = (true, FewKeys::new(&key_type, rows));
         while let Some(batch) = keys.try_next().await? {
             let column = batch.column(0);
             empty &= column.logical_null_count() == column.len();
+            few = few.and_then(|few| few.with(column));
             if let Some(extremes) = &mut extremes {
                 extremes.observe(column)?;
             }
             if is_integer {
                 integers.push(column.clone());
             } else {
-                bloom.insert(column)?;
+                bloom.get_or_insert_with(|| Bloom::new(rows)).insert(column)?;
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -76,17 +97,54 @@ impl KeyFilter {
         let members = match exact {
             Some(exact) => exact,
             None => {
+                let mut bloom = bloom.unwrap_or_else(|| Bloom::new(rows));
                 integers.iter().try_for_each(|column| bloom.insert(column))?;
-                Members::Bloom(bloom)
+                Members::Bloom(bloom, is_integer.then(|| FoldedBitmap::new(&integers, rows)))
             }
         };
         let bounds = extremes.filter(|_| !empty).map(Extremes::finish).transpose()?;
-        Ok(Self { key_type, bounds, members, empty })
+        Ok(Self { key_type, bounds, members, few: few.map(FewKeys::sorted), spans: None, empty })
+    }
+
+    /// A filter that tests no row. It only rules out the row groups and pages that meet none of
+    /// `spans`, which are disjoint and in ascending order.
+    pub fn of_spans(spans: Vec<Span>) -> Self {
+        let (key_type, members, empty) = (DataType::Null, Members::Unknown, spans.is_empty());
+        Self { key_type, bounds: None, members, few: None, spans: Some(spans), empty }
+    }
+
+    /// A filter for keys of which only the `span` is known. It rules out row groups and pages, and of
+    /// integers also single rows.
+    pub fn of_range(key_type: &DataType, span: Span) -> Self {
+        let members = match packing::is_integer(key_type) {
+            true => Members::Between(zones::signed(span.least)..=zones::signed(span.most)),
+            false => Members::Unknown,
+        };
+        let spans = Vec::from_iter((span.least <= span.most).then_some(span));
+        Self { key_type: key_type.clone(), members, ..Self::of_spans(spans) }
+    }
+
+    /// Notes that all its keys lie in `spans`, which are disjoint and in ascending order. They take the
+    /// place of its bounds.
+    pub fn within(self, spans: Vec<Span>) -> Self {
+        Self { spans: Some(spans), bounds: None, ..self }
+    }
+
+    pub fn spans(&self) -> Option<&[Span]> {
+        self.spans.as_deref()
+    }
+
+    pub fn tests_rows(&self) -> bool {
+        !matches!(self.members, Members::Unknown)
     }
 
     /// The least and the greatest key, if there are any and files' statistics order them as we do.
     pub fn bounds(&self) -> Option<&(ScalarValue, ScalarValue)> {
         self.bounds.as_ref()
+    }
+
+    pub fn few_keys(&self) -> Option<&FewKeys> {
+        self.few.as_ref()
     }
 
     /// Whether no row at all can pass.
@@ -96,10 +154,16 @@ impl KeyFilter {
 
     /// What it holds now that it is built.
     pub fn memory(&self) -> Bytes {
-        Bytes(match &self.members {
-            Members::Exact { bits, .. } => size_of_val(bits.as_slice()) as u64,
-            Members::Bloom(bloom) => size_of_val(bloom.words.as_slice()) as u64,
-        })
+        let few = self.few.as_ref().map_or(0, FewKeys::bytes) as u64;
+        Bytes(few)
+            + Bytes(match &self.members {
+                Members::Exact { bits, .. } => size_of_val(bits.as_slice()) as u64,
+                Members::Bloom(bloom, folded) => {
+                    let folded = folded.as_ref().map_or(0, |it| it.bitmap.len());
+                    (size_of_val(bloom.words.as_slice()) + folded) as u64
+                }
+                Members::Between(_) | Members::Unknown => 0,
+            })
     }
 
     /// A predicate on `key`, for one scan. It is never NULL.
@@ -113,11 +177,27 @@ impl KeyFilter {
         }
         Ok(match &self.members {
             Members::Exact { packing, bits } => packing.select(keys, bits),
-            Members::Bloom(bloom) => {
-                let mut hashes = Vec::new();
-                hash_rows(std::slice::from_ref(keys), keys.len(), &mut hashes)?;
-                bloom.contains(&hashes)
+            Members::Bloom(bloom, None) => bloom.contains(keys)?,
+            Members::Bloom(bloom, Some(folded)) => {
+                let likely = folded.may_contain(keys);
+                let rows = set_offsets(&likely);
+                let picked = Picker::Scattered { rows: &rows, present: None }.pick(keys)?;
+                let mut passing = BooleanBufferBuilder::new(likely.len());
+                passing.append_buffer(&likely);
+                for absent in (!&bloom.contains(&picked)?).set_indices() {
+                    passing.set_bit(rows[absent] as usize, false);
+                }
+                passing.finish()
             }
+            Members::Between(range) => {
+                let inside = packing::with_integers!(
+                    keys,
+                    values => lie_within(values, range),
+                    BooleanBuffer::new_set(keys.len())
+                );
+                keys.nulls().map_or(inside.clone(), |nulls| &inside & nulls.inner())
+            }
+            Members::Unknown => BooleanBuffer::new_set(keys.len()),
         })
     }
 }
@@ -126,26 +206,36 @@ impl fmt::Debug for KeyFilter {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.members {
             Members::Exact { .. } => write!(f, "a bitmap of {}", self.memory()),
-            Members::Bloom(_) => write!(f, "a Bloom filter of {}", self.memory()),
+            Members::Bloom(..) => write!(f, "a Bloom filter of {}", self.memory()),
+            Members::Between(ref range) => write!(f, "{range:?}"),
+            Members::Unknown => f.write_str("spans of keys"),
         }
     }
 }
 
+fn lie_within<T: packing::Integer>(values: &[T], range: &RangeInclusive<i128>) -> BooleanBuffer {
+    let (least, most) = (*range.start(), *range.end());
+    BooleanBuffer::collect_bool(values.len(), |row| {
+        let value: i128 = values[row].into();
+        (least <= value) & (value <= most)
+    })
+}
+
 fn bitmap_limit(rows: Rows) -> u64 {
-    (rows.0 * BITMAP_BITS_PER_KEY).max(SMALL_BITMAP_BITS)
+    (rows.0 * BITMAP_BITS_PER_KEY).clamp(SMALL_BITMAP_BITS, MOST_BITMAP_BITS)
 }
 
 impl Members {
     fn exact(integers: &[ArrayRef], limit_bits: u64) -> Option<Self> {
         let packing = Packing::of_chunks(integers).filter(|it| it.space() <= limit_bits)?;
-        let mut bits = vec![0u64; packing.space() as usize / 64 + 1];
-        let mut codes = Vec::new();
+        let mut bits = vec![0; packing.space() as usize / 8 + 4];
         for column in integers {
-            packing.encode(std::slice::from_ref(column), column.len(), &mut codes);
-            for &code in codes.iter().filter(|&&code| code < packing.space()) {
-                bits[(code / 64) as usize] |= 1 << (code % 64);
+            for code in packing.encode::<u32>(std::slice::from_ref(column), column.len()) {
+                bits[(code / 8) as usize] |= 1 << (code % 8);
             }
         }
+        // NULLs have set the bit of the code that matches nothing.
+        bits[packing.space() as usize / 8] &= !(1 << (packing.space() % 8));
         Some(Self::Exact { packing, bits })
     }
 }
@@ -170,10 +260,13 @@ impl Bloom {
         [0, 6, 12, 18].into_iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63))
     }
 
-    fn contains(&self, hashes: &[u64]) -> BooleanBuffer {
+    fn contains(&self, keys: &ArrayRef) -> Result<BooleanBuffer> {
+        let mut hashes = Vec::new();
+        hash_rows(std::slice::from_ref(keys), keys.len(), &mut hashes)?;
         // Loading in a loop of its own lets the cache misses overlap.
         let words: Vec<u64> = hashes.iter().map(|&hash| self.words[self.place(hash)]).collect();
-        BooleanBuffer::collect_bool(hashes.len(), |row| Self::bits(hashes[row]) & !words[row] == 0)
+        let has_bits = |row: usize| Self::bits(hashes[row]) & !words[row] == 0;
+        Ok(BooleanBuffer::collect_bool(hashes.len(), has_bits))
     }
 
     fn insert(&mut self, keys: &ArrayRef) -> Result<()> {
@@ -351,6 +444,17 @@ mod tests {
         assert_eq!(filter.bounds(), Some(&((-3i64).into(), 70i64.into())));
         let keys = [Some(i64::MIN), Some(-4), Some(-3), None, Some(0), Some(70), Some(71)];
         assert_eq!(passing(&predicate(&filter), Arc::new(Int64Array::from(keys.to_vec()))), [2, 5]);
+    }
+
+    #[test]
+    fn a_range_keeps_both_of_its_ends_and_no_null() {
+        let [least, most] = [-3, 70].map(zones::ordinal_of_number);
+        let filter = Arc::new(KeyFilter::of_range(&DataType::Int64, Span { least, most }));
+        let keys = [Some(0), Some(i64::MIN), Some(-4), Some(-3), None, Some(70), Some(71)];
+        let keys = Arc::new(Int64Array::from(keys.to_vec()).slice(1, 6));
+        assert_eq!(passing(&predicate(&filter), keys), [2, 4]);
+        assert!(KeyFilter::of_range(&DataType::Int64, Span::NONE).is_empty());
+        assert!(!KeyFilter::of_range(&DataType::Utf8View, Span { least, most }).tests_rows());
     }
 
     #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! It holds no rows: only, for each partition, the beginnings of the best keys so far. A row goes if
 //! enough of those are strictly better than its own. Forgetting them is always safe, and is what it
-//! does when it is refused memory.
+//! does when it is refused memory, or drops too few rows to pay.
 
 use std::collections::BinaryHeap;
 
@@ -14,7 +14,7 @@ use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 
-use crate::aggregate::Groups;
+use crate::aggregate::{Groups, Payoff};
 
 /// The first bytes of a key. If one is less than another, so is its key.
 type Prefix = [u128; 2];
@@ -29,6 +29,9 @@ pub struct TopNFilter {
     /// By partition, with the worst on top.
     best: Vec<BinaryHeap<Prefix>>,
     prefixes: usize,
+    payoff: Payoff,
+    /// The rows that `payoff` is judging, and those of them that stayed.
+    counts: (usize, usize),
     reservation: MemoryReservation,
 }
 
@@ -56,16 +59,21 @@ impl TopNFilter {
             places,
             best: Vec::new(),
             prefixes: 0,
+            payoff: Payoff::default(),
+            counts: (0, 0),
             reservation,
         })
     }
 
     pub fn sift(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
+        if self.payoff.rests(batch.num_rows()) {
+            return Ok(batch);
+        }
         let columns = |at: &[usize]| -> Vec<ArrayRef> {
             at.iter().map(|&at| batch.column(at).clone()).collect()
         };
         let mut found = Vec::new();
-        if !self.groups.find(&columns(&self.partition), batch.num_rows(), &mut found) {
+        if !self.groups.find(&columns(&self.partition), batch.num_rows(), &mut found)? {
             self.forget();
             return Ok(batch);
         }
@@ -85,7 +93,12 @@ impl TopNFilter {
         let stays = |row: usize| self.best[found[row]].peek().is_some_and(|it| keys[row] <= *it);
         let staying = BooleanArray::from(BooleanBuffer::collect_bool(keys.len(), stays));
         let heaps = 2 * size_of_val(&self.best[..]) + self.prefixes * size_of::<Prefix>();
-        if self.reservation.try_resize(self.groups.bytes_needed() + heaps).is_err() {
+        self.counts = (self.counts.0 + staying.len(), self.counts.1 + staying.true_count());
+        // Until a partition has all of its places filled, no row of it can go.
+        if self.counts.0 > 16 * self.places && self.payoff.gives_up(self.counts.0, self.counts.1) {
+            self.counts = (0, 0);
+            self.forget();
+        } else if self.reservation.try_resize(self.groups.bytes_needed() + heaps).is_err() {
             self.forget();
         }
         Ok(filter_record_batch(&batch, &staying)?)

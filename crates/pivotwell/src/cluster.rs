@@ -68,6 +68,9 @@ pub struct Flags {
     /// Each takes queries, and takes over those of one that fails.
     #[arg(long, env = "PIVOTWELL_COORDINATORS", value_name = "COUNT", default_value = "1")]
     coordinators: NonZeroUsize,
+    /// PostgreSQL connections that go through one outlive their coordinator.
+    #[arg(long, env = "PIVOTWELL_GATEWAYS", value_name = "COUNT", default_value_t = 0)]
+    gateways: usize,
     /// A postgres:// URL, to keep the catalog there. [default: the file DIR/catalog.db]
     #[arg(long, env = "PIVOTWELL_CATALOG", value_name = "URL", hide_env_values = true)]
     catalog: Option<String>,
@@ -103,6 +106,7 @@ impl Flags {
             worker_memory: None,
             worker_disk: None,
             coordinators: NonZeroUsize::MIN,
+            gateways: 0,
             catalog: None,
             port: 0,
             allow_path: vec![data],
@@ -157,6 +161,7 @@ impl Cluster {
         // Workers come second, so that their first attempt to connect succeeds.
         self.spawn(Role::Coordinator)?;
         self.wait_for_workers(0).await?;
+        self.spawn(Role::Gateway)?;
         let workers = self.spawn(Role::Worker)?;
         self.wait_for_workers(workers).await?;
         self.description.publish(&self.dir)
@@ -209,7 +214,7 @@ impl Cluster {
                 let log = log_file(&self.dir, &name);
                 bail!("{name} could not start ({status}). {} ends:\n{}", log.display(), tail(&log));
             }
-            if active >= Some(wanted) {
+            if active >= Some(wanted) && self.gateways_listen().await {
                 return Ok(());
             }
             if Instant::now() > deadline {
@@ -220,8 +225,16 @@ impl Cluster {
         }
     }
 
+    /// Those that have been started.
+    async fn gateways_listen(&self) -> bool {
+        let started =
+            self.description.nodes.iter().filter(|it| it.role == Role::Gateway && it.pid != 0);
+        join_all(started.map(|it| TcpStream::connect(&it.address))).await.iter().all(Result::is_ok)
+    }
+
     fn announce(&self) {
-        let Description { sql, http, nodes, .. } = &self.description;
+        let Description { sql, gateway, http, nodes, .. } = &self.description;
+        let sql = gateway.as_ref().unwrap_or(sql);
         say(&format!(
             "Pivotwell is ready, with {} workers. Connect with either of:\n\n  \
              pivotwell sql --cluster {}\n  psql postgresql://{sql}/pivotwell\n\n\

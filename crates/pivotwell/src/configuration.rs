@@ -19,7 +19,7 @@ use toml::{Table, Value};
 
 const FLAG: &str = "config";
 const VARIABLE: &str = "PIVOTWELL_CONFIG";
-const CONFIGURED: [&str; 3] = ["cluster", "coordinator", "worker"];
+const CONFIGURED: [&str; 4] = ["cluster", "coordinator", "worker", "gateway"];
 
 /// Gives the commands their `--config`, and applies the file that `arguments` name.
 pub fn configure(mut program: Command, arguments: &[OsString]) -> Result<Command> {

@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
-use pivotwell_coordinator::listener::ListenerConfig;
 use pivotwell_formats::storage::own_files;
+use pivotwell_listener::ListenerConfig;
 
 const MAX_CONNECTIONS: usize = 10_000;
 
-#[derive(Args)]
-pub struct ListenerFlags {
+#[derive(Args, Default)]
+pub struct TlsFlags {
     // Clients' TLS is off by default. It gains secrecy, and clients on other machines. What it
     // costs them was not measured. It is off because only the operator can supply a certificate
     // that clients trust. Turn it on for any client beyond loopback. See journal/client-protocol.md
@@ -21,6 +21,12 @@ pub struct ListenerFlags {
     /// Its key.
     #[arg(long, env = "PIVOTWELL_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct ListenerFlags {
+    #[command(flatten)]
+    pub tls: TlsFlags,
     /// A file with the password of the administrator `admin`, who is created or reset to match.
     #[arg(long, env = "PIVOTWELL_ADMIN_PASSWORD_FILE", value_name = "FILE")]
     admin_password_file: Option<PathBuf>,
@@ -32,30 +38,41 @@ pub struct ListenerFlags {
 
 impl Default for ListenerFlags {
     fn default() -> Self {
-        let (tls_certificate, tls_key, admin_password_file) = Default::default();
-        Self { tls_certificate, tls_key, admin_password_file, max_connections: MAX_CONNECTIONS }
+        let (tls, admin_password_file) = Default::default();
+        Self { tls, admin_password_file, max_connections: MAX_CONNECTIONS }
     }
+}
+
+impl TlsFlags {
+    pub fn spelled_out(&self) -> Result<Vec<(&'static str, String)>> {
+        let certificate = file_flag("--tls-certificate", &self.tls_certificate)?;
+        Ok(certificate.into_iter().chain(file_flag("--tls-key", &self.tls_key)?).collect())
+    }
+
+    pub fn files(self) -> Option<(PathBuf, PathBuf)> {
+        self.tls_certificate.zip(self.tls_key)
+    }
+}
+
+fn file_flag(flag: &'static str, file: &Option<PathBuf>) -> Result<Option<(&'static str, String)>> {
+    let file = file.as_ref().map(std::path::absolute).transpose()?;
+    Ok(file.map(|file| (flag, file.display().to_string())))
 }
 
 impl ListenerFlags {
     /// As a coordinator's command names them.
     pub fn spelled_out(&self) -> Result<Vec<(&str, String)>> {
         let mut flags = vec![("--max-connections", self.max_connections.to_string())];
-        for (flag, file) in [
-            ("--tls-certificate", &self.tls_certificate),
-            ("--tls-key", &self.tls_key),
-            ("--admin-password-file", &self.admin_password_file),
-        ] {
-            let file = file.as_ref().map(std::path::absolute).transpose()?;
-            flags.extend(file.map(|file| (flag, file.display().to_string())));
-        }
+        flags.extend(self.tls.spelled_out()?);
+        flags.extend(file_flag("--admin-password-file", &self.admin_password_file)?);
         Ok(flags)
     }
 
     pub fn config(self) -> Result<ListenerConfig> {
-        let files = [&self.tls_certificate, &self.tls_key, &self.admin_password_file];
-        own_files::reserve(files.into_iter().flatten().cloned());
-        let tls = self.tls_certificate.zip(self.tls_key);
+        let tls = self.tls.files();
+        own_files::reserve(
+            tls.iter().cloned().flat_map(<[_; 2]>::from).chain(self.admin_password_file.clone()),
+        );
         let admin_password = self.admin_password_file.as_deref().map(read_password).transpose()?;
         Ok(ListenerConfig { tls, admin_password, max_connections: self.max_connections })
     }

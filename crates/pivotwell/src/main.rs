@@ -6,12 +6,15 @@ mod certificates;
 mod cluster;
 mod configuration;
 mod demo;
+mod gateway;
 mod generate;
 mod listeners;
 mod log;
 mod machine;
 mod node;
 mod operations;
+#[cfg(target_feature = "avx2")]
+mod processor;
 mod shell;
 mod signals;
 mod text;
@@ -35,9 +38,11 @@ enum Command {
     /// Start a whole cluster on this machine, one process a node, and stay in the foreground.
     Cluster(cluster::Flags),
     /// Run a coordinator.
-    Coordinator(node::CoordinatorFlags),
+    Coordinator(Box<node::CoordinatorFlags>),
     /// Run a worker.
     Worker(node::WorkerFlags),
+    /// Run a gateway, through which PostgreSQL connections outlive their coordinator.
+    Gateway(gateway::Flags),
     /// Make the certificates that a cluster of many machines needs.
     Certificates(certificates::Flags),
     /// Run SQL on a cluster. Exits with 0 only if every answer arrived whole.
@@ -57,6 +62,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(target_feature = "avx2")]
+    if !processor::is_new_enough() {
+        processor::complain();
+        return ExitCode::FAILURE;
+    }
     match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -66,14 +76,17 @@ fn main() -> ExitCode {
     }
 }
 
+/// Not inlined, so that none of its instructions comes before the check of the processor.
+#[inline(never)]
 fn run() -> anyhow::Result<()> {
     let arguments: Vec<_> = std::env::args_os().collect();
     let program = configuration::configure(Program::command(), &arguments)?;
     match Program::from_arg_matches(&program.get_matches_from(arguments))?.command {
         Command::Demo(flags) => block_on(Some(1), demo::run(flags)),
         Command::Cluster(flags) => block_on(Some(1), cluster::run(flags)),
-        Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
+        Command::Coordinator(flags) => block_on(None, node::run_coordinator(*flags)),
         Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),
+        Command::Gateway(flags) => block_on(None, gateway::run(flags)),
         Command::Certificates(flags) => certificates::run(flags),
         Command::SqliteWriter { catalog } => {
             pivotwell_server::serve_as_sqlite_writer(&catalog).map_err(Into::into)

@@ -22,7 +22,7 @@ use crate::machine::{
     allow_many_open_files, cores, disk_for_workers, host_name, memory_for_workers,
 };
 use crate::operations::OperationFlags;
-use crate::signals::{Request, Requests, stop_requested};
+use crate::signals::Requests;
 
 #[derive(Args)]
 pub struct CoordinatorFlags {
@@ -77,6 +77,9 @@ pub struct CoordinatorFlags {
     /// A folder, an s3://bucket/prefix or an Iceberg catalog that SQL may reach. May repeat.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
+    /// How long it may go on after SIGTERM, for open statements and transactions.
+    #[arg(long, env = "PIVOTWELL_DRAIN_SECONDS", value_name = "SECONDS", default_value_t = 25)]
+    drain_seconds: u32,
     #[command(flatten)]
     node: NodeFlags,
 }
@@ -172,7 +175,9 @@ pub enum LogFormat {
 }
 
 pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
-    let stop = stop_requested()?;
+    let (draining, time_to_drain) =
+        (CancellationToken::new(), Duration::from_secs(flags.drain_seconds.into()));
+    let stop = Requests::new()?.drain(&draining, time_to_drain);
     prepare(&flags.node)?;
     own_files::reserve(flags.catalog_from.clone());
     own_files::COORDINATOR.claim(&flags.dir)?;
@@ -180,7 +185,12 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         name: flags.name.unwrap_or_else(|| default_name(&flags.listen.to_string())),
         advertise: flags.advertise.or_else(host_name).unwrap_or("localhost".into()),
         limits: flags.operations.limits(),
+<<<<<<< main
         file_list_memory: Bytes(crate::machine::memory().map_or(u64::MAX, |it| it.0) / 2),
+||||||| base
+=======
+        catalog_wait: flags.operations.catalog_wait(),
+>>>>>>> growth
         statement_memory: flags.operations.statement_memory,
         sql: flags.sql,
         flight: flags.flight,
@@ -197,13 +207,18 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
             .catalog_from
             .map_or(Ok(flags.catalog), |it| crate::listeners::read_password(&it))?,
         allow_paths: flags.allow_path,
+        draining: draining.clone(),
     };
     let mut stop = std::pin::pin!(stop);
     match pivotwell_server::run(config, Box::pin(&mut stop)).await {
         Err(error) if error.is_catalog_away() => {
             tracing::warn!(%error, "cannot start yet, or go on");
-            let told_to_stop = tokio::time::timeout(Duration::from_millis(200), stop).await;
-            told_to_stop.map_err(|_| start_afresh())
+            let told_to_stop = tokio::time::timeout(
+                Duration::from_millis(200),
+                draining.run_until_cancelled(stop),
+            )
+            .await;
+            told_to_stop.map(drop).map_err(|_| start_afresh())
         }
         outcome => Ok(outcome?),
     }
@@ -220,7 +235,7 @@ fn start_afresh() -> anyhow::Error {
 }
 
 pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
-    let mut requests = Requests::new()?;
+    let requests = Requests::new()?;
     prepare(&flags.node)?;
     pivotwell_containment::restart::enable()?;
     let name = flags.name.unwrap_or_else(|| default_name(&flags.listen));
@@ -242,33 +257,32 @@ pub async fn run_worker(flags: WorkerFlags) -> Result<()> {
         allow_paths: flags.allow_path,
     };
     let drain = CancellationToken::new();
-    let stop = async {
-        if requests.next().await == Request::Terminate {
-            drain.cancel();
-            let patience = Duration::from_secs(flags.drain_seconds.into());
-            if tokio::time::timeout(patience, requests.next()).await.is_err() {
-                tracing::warn!("leaving after {patience:?}, though a query may still need it");
-            }
-        }
-    };
+    let stop = requests.drain(&drain, Duration::from_secs(flags.drain_seconds.into()));
     tokio::select! {
         () = stop => Ok(()),
         outcome = pivotwell_worker::run(config, drain.cancelled()) => Ok(outcome?),
     }
 }
 
+impl LogFlags {
+    pub fn start(&self) -> Result<()> {
+        let filter = EnvFilter::try_new(&self.log).context("--log is not a filter")?;
+        let logger = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(crate::log::standard_error()?);
+        // A node whose log has no reader or no room goes on working.
+        let logger = logger.log_internal_errors(false);
+        match self.log_format {
+            LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
+        Ok(())
+    }
+}
+
 /// Readies the process to be a node.
 fn prepare(flags: &NodeFlags) -> Result<()> {
-    let filter = EnvFilter::try_new(&flags.log.log).context("--log is not a filter")?;
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(crate::log::standard_error()?);
-    // A node whose log has no reader or no room goes on working.
-    let logger = logger.log_internal_errors(false);
-    match flags.log.log_format {
-        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
+    flags.log.start()?;
     pivotwell_transport::control::set_version(concat!(
         env!("CARGO_PKG_VERSION"),
         "+",

@@ -1,6 +1,7 @@
 //! The flags for the console, the history, admission and statistics, which a local cluster hands to
 //! its coordinators.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use clap::{ArgAction, Args, Parser};
@@ -37,6 +38,14 @@ pub struct OperationFlags {
     #[arg(long, env = "PIVOTWELL_MAX_QUEUED", value_name = "COUNT")]
     #[arg(default_value_t = Limits::default().queued)]
     max_queued: usize,
+    /// How long a query waits for workers that may be rebooting: while none that has one of its
+    /// files answers, or none at all is active.
+    #[arg(long, env = "PIVOTWELL_REBOOT_WAIT_SECONDS", value_name = "SECONDS")]
+    #[arg(default_value_t = Limits::default().reboot_wait.as_secs() as u32)]
+    reboot_wait_seconds: u32,
+    /// How long a running query waits for a catalog that is away. [default: until its own time limit]
+    #[arg(long, env = "PIVOTWELL_CATALOG_WAIT_SECONDS", value_name = "SECONDS")]
+    catalog_wait_seconds: Option<NonZeroU32>,
     /// The memory that one statement may take on a coordinator, to be planned or to run without
     /// tables. All together may take twice as much.
     #[arg(long, env = "PIVOTWELL_STATEMENT_MEMORY", value_name = "SIZE", default_value = "1GiB")]
@@ -79,18 +88,31 @@ impl OperationFlags {
         Retention { age: DAY * self.history_days, queries, profiles }
     }
 
+    pub fn catalog_wait(&self) -> Duration {
+        self.catalog_wait_seconds.map_or(Duration::MAX, |it| Duration::from_secs(it.get().into()))
+    }
+
     pub fn limits(&self) -> Limits {
-        Limits { running: self.max_running, queued: self.max_queued, ..Limits::default() }
+        let reboot_wait = Duration::from_secs(self.reboot_wait_seconds.into());
+        Limits {
+            running: self.max_running,
+            queued: self.max_queued,
+            reboot_wait,
+            ..Limits::default()
+        }
     }
 
     /// As a coordinator's command names them.
     pub fn spelled_out(&self) -> impl Iterator<Item = (&str, String)> {
-        self.http_host.iter().map(|host| ("--http-host", host.clone())).chain([
+        let catalog_wait =
+            self.catalog_wait_seconds.map(|it| ("--catalog-wait-seconds", it.to_string()));
+        self.http_host.iter().map(|host| ("--http-host", host.clone())).chain(catalog_wait).chain([
             ("--history-days", self.history_days.to_string()),
             ("--history-queries", self.history_queries.to_string()),
             ("--history-plans", self.history_plans.to_string()),
             ("--max-running", self.max_running.to_string()),
             ("--max-queued", self.max_queued.to_string()),
+            ("--reboot-wait-seconds", self.reboot_wait_seconds.to_string()),
             ("--statement-memory", self.statement_memory.0.to_string()),
             ("--auto-analyze", self.auto_analyze.to_string()),
         ])

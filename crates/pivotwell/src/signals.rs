@@ -1,9 +1,12 @@
 //! Requests to stop.
 
+use std::time::Duration;
+
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_util::sync::CancellationToken;
 
 #[derive(PartialEq, Eq)]
-pub enum Request {
+enum Request {
     /// SIGINT.
     Interrupt,
     /// SIGTERM.
@@ -22,7 +25,18 @@ impl Requests {
         Ok(Self { interrupt, terminate: signal(SignalKind::terminate())? })
     }
 
-    pub async fn next(&mut self) -> Request {
+    /// Completes when the node must stop. SIGTERM first lets it drain, until the next request or for
+    /// at most `time`.
+    pub async fn drain(mut self, draining: &CancellationToken, time: Duration) {
+        if self.next().await == Request::Terminate {
+            draining.cancel();
+            if tokio::time::timeout(time, self.next()).await.is_err() {
+                tracing::warn!("leaving after {time:?}, though a query may still need it");
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Request {
         tokio::select! {
             biased;
             _ = self.interrupt.recv() => Request::Interrupt,

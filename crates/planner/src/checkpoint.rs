@@ -150,8 +150,8 @@ impl Planner {
                     planner.estimates.tables[table.index()].name
                 )
             });
-            let mut files = self.estimates.tables[table.index()].files.iter().map(|it| &it.file);
-            if files.any(|file| file.nominal_rows.is_some() || !file.deleted.is_empty()) {
+            let files = self.estimates.tables[table.index()].files.files().summary();
+            if files.unmeasured_files + files.files_with_deletions > 0 {
                 continue;
             }
             for scan in

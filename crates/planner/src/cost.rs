@@ -2,6 +2,8 @@
 
 use pivotwell_protocol::{Bytes, Settings, Strategy};
 
+use crate::in_place::Alignment;
+
 /// The cluster, as far as a plan depends on it.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Capacity {
@@ -37,6 +39,20 @@ const FEW_WORKERS: f64 = 16.0;
 /// Beyond so many queries the slots are all busy, and what one spends on going wide the others lose.
 const FEW_QUERIES: f64 = 12.0;
 
+/// A task joins so many probe rows in place at a time, unless each has several matches.
+pub const CHUNK_ROWS: f64 = 1_000_000.0;
+/// A scan is cut into about so many slices for each slot, and each has at least one chunk.
+const CHUNKS_A_SLOT: f64 = 5.0;
+/// A join in place may turn out to need a shuffle after all. So it must save a restart of so many slots.
+const MOST_SLOTS_RESTARTED: usize = 64;
+
+/// What it takes to send a byte of a row to another machine, in a cluster of [`MANY_WORKERS`] or more.
+/// journal/plans-on-a-thousand-workers.md has the measurement.
+const SENT_BYTE: f64 = 4.0;
+const MANY_WORKERS: f64 = 64.0;
+/// A worker passes a broadcast on to so many others, and their tasks wait for that.
+const COPIES_PASSED_ON: f64 = 2.0;
+
 /// A table of up to this many bytes stays in a core's caches.
 const CACHED: f64 = 4e6;
 
@@ -56,7 +72,7 @@ pub struct Input {
     /// The share of it that has been written to an exchange already.
     pub stored: f64,
     /// That exchange is hashed by this join's keys.
-    pub in_place: bool,
+    pub is_aligned: bool,
     /// The workers hold a table of it.
     pub is_broadcast: bool,
     /// What a broadcast of it has been measured to need.
@@ -83,6 +99,18 @@ impl Costs {
         (worth * (worth / f64::from(self.capacity.workers.max(1))).max(1.0).powi(2)) as usize
     }
 
+    /// What the network adds to [`moved`]. A few workers often share a machine, and the other prices
+    /// were weighed on such a cluster, so this one sets in beyond them.
+    pub fn sent(&self, rows: f64, width: f64) -> f64 {
+        let times_few = (f64::from(self.capacity.workers) / FEW_WORKERS).max(1.0);
+        rows * width * SENT_BYTE * times_few.log(MANY_WORKERS / FEW_WORKERS).min(1.0)
+    }
+
+    /// The same, for one worker's copy of a broadcast or of a runtime filter's keys.
+    pub fn passed_on(&self, rows: f64, width: f64) -> f64 {
+        COPIES_PASSED_ON * self.sent(rows, width)
+    }
+
     /// The cost of bringing the sides together and matching them, but not of the output.
     pub fn join(&self, strategy: Strategy, probe: Input, build: Input, marked: bool) -> f64 {
         let written = write(build.rows, build.width) * (1.0 - build.stored);
@@ -98,25 +126,67 @@ impl Costs {
                 let misses = (build.rows * (16.0 + build.width) / CACHED).max(1.0).log2();
                 let settling =
                     if marked { moved(build.rows.min(probe.rows), 8.0) + table } else { 0.0 };
+                let copy = table + self.passed_on(build.rows, build.width);
                 let copied =
-                    if build.is_broadcast && build.in_place { 0.0 } else { table * copies };
+                    if build.is_broadcast && build.is_aligned { 0.0 } else { copy * copies };
                 written + fetched + copied + probe.rows * (3.0 + 1.5 * misses) + settling
             }
             Strategy::Shuffle => {
-                let again = if build.in_place { 0.0 } else { build.stored };
+                let again = if build.is_aligned { 0.0 } else { build.stored };
+                let sent = self.sent(build.rows * (1.0 + again), build.width)
+                    + self.sent(probe.rows, probe.width);
                 let again = moved(build.rows, build.width) * again;
-                let shuffled = if probe.in_place { 1.0 - probe.stored } else { 1.0 };
+                let shuffled = if probe.is_aligned { 1.0 - probe.stored } else { 1.0 };
                 let shuffled = moved(probe.rows, probe.width) * shuffled;
-                written + fetched + again + table + shuffled + probe.rows * 5.0
+                written + fetched + again + table + shuffled + sent + probe.rows * 5.0
+            }
+            // The least that it costs. [`Self::in_place`] adds what depends on the rows and their order.
+            Strategy::InPlace => {
+                let keys =
+                    Input { rows: build.rows.min(probe.rows), width: 8.0, ..Input::default() };
+                let verdicts =
+                    || scan(build.rows, build.width) + self.best(build, keys, true, false).1;
+                let risk = RESTART * self.slots().min(MOST_SLOTS_RESTARTED) as f64;
+                let settling = if marked { verdicts() } else { 0.0 };
+                fetched + probe.rows * 5.0 + build.rows * 4.0 + settling + risk
             }
         }
+    }
+
+    /// As [`Self::join`], for a join in place that yields `matched` rows. `None` if it would not cost
+    /// less than `to_beat`. The `alignment` takes a search of both tables, so it is asked for last.
+    pub fn in_place(
+        &self,
+        [probe, build]: [Input; 2],
+        matched: f64,
+        marked: bool,
+        to_beat: f64,
+        alignment: impl FnOnce() -> Option<Alignment>,
+    ) -> Option<f64> {
+        let least = self.join(Strategy::InPlace, probe, build, marked)
+            + index(build.rows.min(matched), build.width);
+        let alignment = (least < to_beat).then(alignment)??;
+        let chunks =
+            (probe.rows.max(matched) / CHUNK_ROWS).max(CHUNKS_A_SLOT * self.slots() as f64);
+        let whole = |excess_rows| least + scan(chunks * excess_rows, build.width);
+        // The part of the probe side that is out of order may be left to a shuffle, after a pivot.
+        let rest = Input { rows: probe.rows * (1.0 - alignment.ordered_share), ..probe };
+        let shuffled =
+            scan(build.rows, build.width) + self.join(Strategy::Shuffle, rest, build, marked);
+        let in_part = alignment.ordered_share * whole(alignment.ordered_excess_rows) + shuffled;
+        // One task reads all build rows of a hot key, while the other slots may have to wait for it.
+        let hot =
+            scan(alignment.hot_key_rows, build.width) + index(alignment.hot_key_rows, build.width);
+        let cost =
+            whole(alignment.excess_rows).min(in_part / WORTHWHILE) + hot * self.slots() as f64;
+        (cost < to_beat).then_some(cost)
     }
 
     pub fn may_broadcast(&self, build: Input) -> bool {
         (build.rows * build.width).max(build.least_bytes) <= self.broadcast_limit.0 as f64
     }
 
-    /// The cheaper strategy, and its cost.
+    /// The cheaper of a broadcast and a shuffle, and its cost.
     pub fn best(&self, probe: Input, build: Input, keyed: bool, marked: bool) -> (Strategy, f64) {
         let broadcast = self.join(Strategy::Broadcast, probe, build, marked);
         let shuffle = self.join(Strategy::Shuffle, probe, build, marked);
@@ -134,7 +204,11 @@ pub fn scan(rows: f64, width: f64) -> f64 {
 
 /// Reading a build side and indexing it.
 pub fn table(rows: f64, width: f64) -> f64 {
-    read(rows, width) + rows * (8.0 + 0.1 * width)
+    read(rows, width) + index(rows, width)
+}
+
+pub fn index(rows: f64, width: f64) -> f64 {
+    rows * (8.0 + 0.1 * width)
 }
 
 /// Putting together the rows that a join yields.

@@ -5,10 +5,10 @@ use pivotwell_protocol::{Aggregate, ColumnId, ExprId, Layout, Operator, Side, Si
 use crate::cost::Input;
 use crate::estimates::Estimates;
 use crate::graph::Graph;
-use crate::plan::{Apply, Awaited, Columns, Filling, Join, Origin, Plan};
+use crate::plan::{Apply, Awaited, Columns, Filling, Join, Origin, Plan, Source};
 
 /// About how many rows a partial aggregate sees before its task ends.
-const ROWS_PER_PARTIAL: f64 = 500_000.0;
+pub const ROWS_PER_PARTIAL: f64 = 500_000.0;
 const ELEMENTS_PER_LIST: f64 = 4.0;
 const ROUNDS_PER_RECURSION: f64 = 10.0;
 
@@ -91,6 +91,17 @@ impl Estimates {
         }
     }
 
+    /// The rows that the scans of `plan` have yet to read, before any filter.
+    pub fn rows_to_scan(&self, plan: &Plan) -> f64 {
+        let mut rows = 0.0;
+        plan.visit(&mut |node| {
+            if let Plan::Source(Source { origin: Origin::Table(scan), .. }) = node {
+                rows += self.table_rows[scan.table.index()] * scan.share;
+            }
+        });
+        rows
+    }
+
     fn filling_rows(&self, filling: &Filling) -> f64 {
         let exchange = self.exchange(filling.exchange);
         exchange.expected.rows.max(exchange.size.rows).0 as f64
@@ -109,7 +120,9 @@ impl Estimates {
                 rows * self.expr(*predicate).selectivity.powi(3)
             }
             Operator::Filter(predicate) => rows * self.kept_share(*predicate),
+            Operator::HotKeyFilter(filter) => rows * filter.selectivity,
             Operator::Project(_) | Operator::Window(_) | Operator::TopN(_) => rows,
+            Operator::Divert(_) => rows * (1.0 - crate::own_keys::DIVERTED_SHARE),
             Operator::PartialAggregate(aggregate) => {
                 let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
                 let tasks = (rows / ROWS_PER_PARTIAL).ceil().max(1.0);
@@ -181,7 +194,7 @@ impl Estimates {
             rows,
             width: self.width(plan.columns().intersection(&self.needed_of(join, side, needed))),
             stored: share,
-            in_place: layout == Some(&Layout::Hashed(join.key_columns(side))),
+            is_aligned: layout == Some(&Layout::Hashed(join.key_columns(side))),
             is_broadcast,
             least_bytes,
         }
@@ -228,6 +241,8 @@ impl Estimates {
                 besides(order.chain(list.partition.iter().copied()).collect())
             }
             Operator::Sort { keys, .. } => besides(keys.iter().map(|key| key.column).collect()),
+            Operator::Divert(diversion) => besides(diversion.sink.columns.clone()),
+            Operator::HotKeyFilter(filter) => besides(filter.columns.clone()),
             Operator::Limit { .. } => needed.clone(),
             Operator::Unnest { lists, .. } => besides(lists.iter().map(|list| list.list).collect()),
         }

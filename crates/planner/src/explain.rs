@@ -16,6 +16,8 @@ use crate::stage::Launched;
 #[derive(Default)]
 struct Text(String);
 
+const SEARCHED: &str = ", searched by range";
+
 impl Text {
     fn line(&mut self, depth: usize, line: impl std::fmt::Display) {
         // Writing to a string cannot fail.
@@ -59,9 +61,10 @@ impl Planner {
                 None => return self.explain_plan(text, &apply.input, depth),
             },
             Plan::Join(join) => format!(
-                "{} {}",
+                "{} {}{}",
                 self.describe_join(join.id, join.strategy, join.kind),
-                self.describe_condition(&join.keys, &join.residual)
+                self.describe_condition(&join.keys, &join.residual),
+                if self.algorithm_of(join) == protocol::Algorithm::Search { SEARCHED } else { "" }
             ),
             Plan::Union(_) => "Union all".to_owned(),
             Plan::Filling(filling) => {
@@ -96,6 +99,9 @@ impl Planner {
         let title = match &self.estimates.exchange(id).layout {
             Layout::Result => "Result".to_owned(),
             Layout::Hashed(by) if !by.is_empty() => format!("Exchange {id} by {}", self.names(by)),
+            Layout::Sorted(_) if self.estimates.exchange(id).window_ranges.len() > 1 => {
+                format!("Exchange {id}, sorted for a window in ranges")
+            }
             Layout::Sorted(_) => format!("Exchange {id}, sorted"),
             _ => format!("Exchange {id}"),
         };
@@ -112,7 +118,7 @@ impl Planner {
             .iter()
             .filter(|stage| stage.fragment.sink.exchange == id && stage.slices_committed() > 0);
         for stage in writers.filter(|_| first) {
-            let (done, all) = (stage.slices_committed(), stage.portions.len());
+            let (done, all) = (stage.slices_committed(), stage.slices_in_all());
             text.line(
                 depth + 1,
                 format_args!("Stage of version {}: {done} of {all} slices", stage.version.0),
@@ -156,6 +162,7 @@ impl Planner {
                     .as_ref()
                     .map(|marks| format!(", marking matches in {}", marks.exchange))
                     .unwrap_or_default();
+                let searched = if counts.searched.0 > 0 { SEARCHED } else { "" };
                 let order = if stage.fragment.multiway_of(join.id).is_some() {
                     ", in any order"
                 } else {
@@ -164,31 +171,38 @@ impl Planner {
                 text.line(
                     depth,
                     format_args!(
-                        "{title} {condition}{marks}{order}  (estimated rows={estimated:.0}, rows={})",
+                        "{title} {condition}{searched}{marks}{order}  (estimated rows={estimated:.0}, rows={})",
                         counts.yielded
                     ),
                 );
                 self.explain_steps(text, stage, count - 1, depth + 1, shown);
-                self.explain_blocks(text, &join.build.side, depth + 1, shown);
+                match &join.build.in_place {
+                    Some(build) => {
+                        let title = self.describe_narrowed_scan(&build.scan);
+                        text.line(
+                            depth + 1,
+                            format_args!("{title}  (rows read={})", counts.fetched),
+                        );
+                    }
+                    None => self.explain_blocks(text, &join.build.side, depth + 1, shown),
+                }
             }
             None => match &stage.fragment.source {
                 protocol::Source::Scan(scan) => {
-                    let filtered: Vec<_> =
-                        scan.runtime_filters.iter().map(|filter| filter.column).collect();
-                    let filters = if filtered.is_empty() {
-                        String::new()
-                    } else {
-                        format!(", runtime filter on {}", self.names(&filtered))
-                    };
                     let estimated = stage.estimated_source_rows * stage.share_done();
-                    let title = self.describe_scan(scan.table, &scan.filters);
+                    let title = self.describe_narrowed_scan(scan);
                     text.line(
                         depth,
                         format_args!(
-                            "{title}{filters}  (estimated rows={estimated:.0}, rows={})",
+                            "{title}  (estimated rows={estimated:.0}, rows={})",
                             stage.counts.source
                         ),
                     );
+                }
+                protocol::Source::Lookup(lookup) => {
+                    text.line(depth, "Lookup, as one task");
+                    let steps = self.describe_lookup(lookup).into_iter().flatten();
+                    steps.for_each(|step| text.line(depth + 1, step));
                 }
                 protocol::Source::Exchange { .. } => {
                     self.explain_blocks(
@@ -230,6 +244,38 @@ impl Planner {
         }
     }
 
+    /// A scan with its filters and its runtime filters.
+    fn describe_narrowed_scan(&self, scan: &protocol::Scan) -> String {
+        let mut title = self.describe_scan(scan.table, &scan.filters);
+        let filtered = Vec::from_iter(scan.runtime_filters.iter().map(|it| it.column));
+        if !filtered.is_empty() {
+            title += &format!(", runtime filter on {}", self.names(&filtered));
+        }
+        let confined = Vec::from_iter(scan.key_ranges.iter().map(|it| it.0));
+        if !confined.is_empty() {
+            title += &format!(", key range on {}", self.names(&confined));
+        }
+        title
+    }
+
+    /// A title for the source and each step of each part, in the order in which they run.
+    pub(crate) fn describe_lookup(&self, lookup: &protocol::Lookup) -> Vec<Option<String>> {
+        let mut titles = Vec::new();
+        for fragment in lookup.parts.iter().map(|part| &part.fragment) {
+            let protocol::Source::Scan(scan) = &fragment.source else { continue };
+            titles.push(Some(self.describe_narrowed_scan(scan)));
+            titles.extend(fragment.steps.iter().map(|step| match step {
+                Step::Apply(operator) => self.describe_operator(operator),
+                Step::Join(join) => Some(format!(
+                    "{} {}",
+                    self.describe_join(join.id, "local", join.kind),
+                    self.describe_condition(&join.keys, &join.residual)
+                )),
+            }));
+        }
+        titles
+    }
+
     pub(crate) fn describe_scan(&self, table: protocol::TableId, filters: &[ExprId]) -> String {
         let name = &self.estimates.tables[table.index()].name;
         if filters.is_empty() {
@@ -242,7 +288,7 @@ impl Planner {
     pub(crate) fn describe_join(
         &self,
         id: protocol::JoinId,
-        strategy: protocol::Strategy,
+        strategy: impl std::fmt::Display,
         kind: JoinKind,
     ) -> String {
         let (name, side) = match kind {
@@ -302,6 +348,17 @@ impl Planner {
             Operator::Window(window) => {
                 format!("Window {}", self.texts(window.calls.iter().map(|call| call.1), ", "))
             }
+            Operator::Divert(diversion) => format!(
+                "Keep the slice's own {}, diverting other rows to {}",
+                self.names(&[diversion.key]),
+                diversion.sink.exchange
+            ),
+            Operator::HotKeyFilter(filter) => format!(
+                "{} {} hot keys of {}",
+                if filter.keeps_hot { "Keep" } else { "Drop" },
+                filter.hashes.len(),
+                self.names(&filter.columns)
+            ),
             Operator::TopN(list) => {
                 format!("Shortlist{}{}", by(&list.partition), first(&Some(list.places)))
             }

@@ -94,6 +94,7 @@ pub struct Forecast {
     /// The rows that each slice reads.
     rows: Vec<f64>,
     unbegun_rows: f64,
+    uncut_rows: f64,
     committed: Flow,
     underway: BTreeMap<usize, Underway>,
     /// Over the slices underway: what they have counted, and what they are on course for.
@@ -104,6 +105,12 @@ pub struct Forecast {
 impl Forecast {
     pub fn new(rows: Vec<f64>) -> Self {
         Self { unbegun_rows: rows.iter().sum(), rows, ..Self::default() }
+    }
+
+    /// Slices of so many `rows` have been cut, and about `uncut_rows` are left to cut.
+    pub fn extend(&mut self, rows: impl IntoIterator<Item = f64>, uncut_rows: f64) {
+        self.rows.extend(rows.into_iter().inspect(|rows| self.unbegun_rows += rows));
+        self.uncut_rows = uncut_rows;
     }
 
     /// Takes the latest counts of a slice that has not committed. Returns the work since its last.
@@ -164,7 +171,13 @@ impl Forecast {
     /// The uncommitted slices, each from its start, which is what a halt would leave.
     pub fn remainder(&self) -> Flow {
         let known = self.committed.clone().plus(1.0, &self.projected);
-        self.projected.clone().plus(self.unbegun_rows.max(0.0) / known.read.max(1.0), &known)
+        let unbegun = self.unbegun_rows.max(0.0) + self.uncut_rows;
+        self.projected.clone().plus(unbegun / known.read.max(1.0), &known)
+    }
+
+    /// The rows that the whole stage reads.
+    pub fn rows_in_all(&self) -> f64 {
+        self.committed.read + self.projected.read + self.unbegun_rows + self.uncut_rows
     }
 
     pub fn total_work(&self) -> f64 {

@@ -9,6 +9,8 @@
 //! stops at a [`Gate`], and goes on once the rules have been asked.
 
 mod demand;
+mod grouping_sets;
+mod in_place;
 mod multiway;
 mod step;
 
@@ -24,14 +26,27 @@ use self::demand::{CHEAP_WORK, Demand, awaits_filter};
 use crate::adapt::{self, Gate};
 use crate::estimates::Estimates;
 use crate::forecast::{Flow, Forecast};
+<<<<<<< main
 use crate::later_rounds::awaits_later_rounds;
+||||||| base
+=======
+use crate::in_place::{BuildTables, Fetches, TableRead};
+>>>>>>> growth
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
+<<<<<<< main
 use crate::slicing::{Portion, Slicer, room_for_slices};
 use crate::stage::{Launched, Stage};
 use crate::translate::comes_sorted;
+||||||| base
+use crate::slicing::{Portion, Slicer, room_for_slices};
+use crate::stage::{Launched, Stage};
+=======
+use crate::slicing::{Cutter, Portion, Slicer, room_for_slices};
+use crate::stage::{Launched, Stage, StageScan};
+>>>>>>> growth
 
 /// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
 const FEW_EDGES: f64 = 50_000.0;
@@ -73,6 +88,7 @@ impl Planner {
 
     /// Launches what `plan` waits for, and returns the pipelines through it that could start now.
     fn prepare(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
+        self.divide_window(plan, demand.needed);
         match plan {
             Plan::Source(source) if source.stage.is_none() => {
                 if awaits_filter(source, demand.awaited)
@@ -101,10 +117,23 @@ impl Planner {
                     ..demand
                 };
                 let mut pipelines = self.prepare(&mut apply.input, below);
+<<<<<<< main
                 let is_whole = !awaits_later_rounds(apply, &self.estimates);
+||||||| base
+=======
+                self.arrange_grouping_sets(apply, &pipelines);
+>>>>>>> growth
                 if let Some(layout) = &apply.needs
                     && pipelines.first_mut().is_some_and(|it| !(is_whole && it.try_gather(layout)))
                 {
+                    let layout = &layout.clone();
+                    if !demand.held_back
+                        && let Some(split) =
+                            self.finish_own_keys(apply, &pipelines[0], below.needed)
+                    {
+                        *plan = split;
+                        return self.prepare(plan, demand);
+                    }
                     let storage = Storage { layout, strict: true, reader: Some(&apply.operator) };
                     self.store(&mut apply.input, storage, below);
                     pipelines.clear();
@@ -113,6 +142,9 @@ impl Planner {
                     pipeline.apply(&apply.operator, demand.needed, &self.estimates)
                 });
                 return pipelines;
+            }
+            Plan::Join(join) if join.strategy == Strategy::InPlace => {
+                return self.prepare_in_place(plan, demand);
             }
             Plan::Join(_) => return self.prepare_join(plan, demand),
             Plan::Filling(filling) => self.fill(filling, demand.held_back),
@@ -162,7 +194,7 @@ impl Planner {
             && pipelines.first_mut().is_some_and(|pipeline| !pipeline.try_align(&keys))
         {
             if built || !below.held_back {
-                self.store(
+                self.store_side(
                     &mut join.probe,
                     Storage { layout: &Layout::Hashed(keys), strict: true, reader: None },
                     if built { Demand { keys: demand.keys, ..below } } else { below },
@@ -219,7 +251,21 @@ impl Planner {
         let storage = Storage { layout, strict, reader: None };
         let needed = &self.estimates.needed_of(join, Side::Build, demand.needed);
         let keys = &demand.and_keys(join, Side::Build);
-        self.store(&mut join.build, storage, Demand { needed, keys, decisive: true, ..demand })
+        self.store_side(&mut join.build, storage, Demand { needed, keys, decisive: true, ..demand })
+    }
+
+    /// As [`Self::store`], for a side of a join. If the side only reads a table, that is noted, since
+    /// the join may yet be done in place.
+    fn store_side(&mut self, side: &mut Plan, storage: Storage<'_>, demand: Demand<'_>) -> bool {
+        let table_read = TableRead::of(side, &self.estimates).map(|_| side.clone());
+        let is_stored = self.store(side, storage, demand);
+        if let (Some(table_read), Plan::Filling(filling)) = (table_read, side) {
+            self.estimates
+                .in_place
+                .table_reads
+                .insert(filling.exchange, (table_read.into(), false));
+        }
+        is_stored
     }
 
     /// Whether `plan` is sealed as `storage` asks. If not, starts to write those parts that are not.
@@ -329,16 +375,22 @@ impl Planner {
                 Some(chaos) => chaos.slices(),
                 None => adapt::fewest_slices(&pipeline.source, &self.costs),
             };
-            let portions = Slicer {
+            let next = StageId(self.stages.len() as u32);
+            let (mut portions, cutter) = Slicer {
                 estimates: &self.estimates,
                 costs: &self.costs,
                 pipeline: &pipeline,
                 fragment: &fragment,
                 at_least,
                 at_most: room_for_slices(&self.stages, &self.costs),
+                forced_limits: self.chaos.as_ref().and_then(|chaos| chaos.cut_limits(next)),
             }
             .cut();
-            let stage = self.launch(&pipeline, fragment, portions);
+            // The files of a write keep the order of its slices.
+            if !self.writes_files() {
+                pipeline.put_scattered_slices_last(&mut portions);
+            }
+            let stage = self.launch(&pipeline, fragment, portions, cutter);
             if let Some(source) = source_at(input, &mut pipeline.path) {
                 source.stage = Some(stage);
             }
@@ -350,6 +402,7 @@ impl Planner {
         pipeline: &Pipeline,
         fragment: protocol::Fragment,
         portions: Vec<Portion>,
+        cutter: Option<Cutter>,
     ) -> StageId {
         if let Err(error) = legality::check(&fragment, pipeline.cut, &self.estimates) {
             self.commands.push(Command::Fail(error));
@@ -361,20 +414,38 @@ impl Planner {
         };
 
         self.held.extend(fragment.broadcasts());
+        let uncut = cutter.as_ref().map_or(0, Cutter::slices_left);
+        // The first commit may satisfy a limit, so no more is cut before it.
+        let is_limited = self.estimates.exchange(fragment.sink.exchange).enough.is_some();
+        let is_ordered = pipeline.is_ordered() && fragment.sink.layout == Layout::Result;
         let mut stage = Stage {
             id,
             version: self.version,
             fragment: fragment.clone(),
             slices: portions.iter().map(Portion::planned).collect(),
+            scan: scan.map(|scan| StageScan {
+                table: scan.rows.table().clone(),
+                is_far: scan.rows.are_far(),
+                uncut: if is_limited { 0 } else { uncut },
+                stripes: portions.iter().filter_map(|portion| portion.stripe).collect(),
+                later_parts: Vec::new(),
+            }),
+            build_tables: BuildTables(pipeline.build_tables.as_slice().into()),
             usual: pipeline.usual_time(&portions, &self.estimates),
+<<<<<<< main
             ordered: pipeline.cut.is_ordered(),
+||||||| base
+            ordered: pipeline.cut == Cut::Keys,
+=======
+            ordered: is_ordered,
+>>>>>>> growth
             repeatable: pipeline.repeatable,
             steady_marks: fragment.sink.layout == Layout::Result
                 && pipeline.writes_marks()
                 && !pipeline.marks_vary,
             owns_source: matches!(&pipeline.source.origin, Origin::Sealed { parts, .. }
                 if parts.iter().all(|part| self.estimates.exchange(part.exchange).has_one_reader)),
-            relay: None,
+            is_relay: false,
         };
         let written = self.estimates.exchange_mut(fragment.sink.exchange);
         written.repeatable &= stage.repeatable;
@@ -386,28 +457,42 @@ impl Planner {
             || stage.owns_source && !pipeline.writes_marks() && pipeline.reads_unrepeatable;
         let rows: Vec<_> = stage.slices.iter().map(|slice| slice.rows).collect();
         let written = pipeline.input_rows * pipeline.flow;
-        let expected =
-            Flow::estimated(rows.iter().sum(), pipeline.source_rows, &pipeline.fanouts, written);
-        self.relay_inputs(&mut stage, pipeline);
-        for marks in fragment.joins().filter_map(|join| join.marks.as_ref()) {
+        let uncut_rows = cutter.as_ref().map_or(0.0, Cutter::rows_to_read);
+        let read = rows.iter().sum::<f64>() + uncut_rows;
+        let expected = Flow::estimated(read, pipeline.source_rows, &pipeline.fanouts, written);
+        let mut forecast = Forecast::new(rows);
+        forecast.extend([], uncut_rows);
+        if fragment.lookup().is_none() {
+            self.relay_window_edges(&mut stage, &pipeline.source);
+            self.relay_inputs(&mut stage, pipeline);
+        }
+        for marks in fragment.side_sinks() {
             let marks = self.estimates.exchange_mut(marks.exchange);
             marks.repeatable &= !pipeline.marks_vary;
             marks.may_gain_rows |= pipeline.marks_vary;
         }
         self.hand_over(stage);
+        let build_tables = pipeline.build_tables.iter().cloned();
         self.stages.push(Launched {
+            fetches: build_tables.map(|table| Fetches::new(table, pipeline.table_rows())).collect(),
             version: self.version,
             fragment,
             cut: pipeline.cut,
+            is_ordered,
             count_varies,
             committed: vec![false; portions.len()],
-            slices_left: portions.len(),
-            input_rows: portions.iter().map(|portion| portion.rows).sum(),
+            commits: 0,
+            slices_left: portions.len() + uncut,
+            input_rows: match cutter {
+                Some(_) => pipeline.input_rows,
+                None => portions.iter().map(|portion| portion.rows).sum(),
+            },
+            cutter: cutter.map(Box::new),
             portions,
             committed_input_rows: 0.0,
             counts: Counts::default(),
             sample: Default::default(),
-            forecast: Forecast::new(rows),
+            forecast,
             expected_work: expected.work(),
             straggler: None,
             overflowed: false,

@@ -14,6 +14,8 @@ use pivotwell_protocol::{
 };
 
 use crate::estimates::Estimates;
+use crate::in_place::TableRead;
+use crate::own_keys::diverts_to;
 use crate::pipeline::Cut;
 use crate::plan::{Awaited, Join, Origin, Plan, Role};
 use crate::stage::Stage;
@@ -30,13 +32,33 @@ pub fn may_mark(join: &Join, estimates: &Estimates) -> bool {
 
 /// Whether several tasks may each see the same build rows, as of a broadcast or of a hot bucket.
 pub fn may_replicate_build(join: &Join, estimates: &Estimates) -> bool {
-    !join.kind.preserves(Side::Build) || may_mark(join, estimates)
+    !join.kind.preserves(Side::Build)
+        || may_mark(join, estimates) && !keeps_first_match(join, estimates)
+}
+
+/// Whether each task may read its own part of the build side from the table. Any probe side will do.
+pub fn may_join_in_place(join: &Join, estimates: &Estimates) -> bool {
+    let is_readable = |build: TableRead<'_>| {
+        !build.keys(&join.keys, estimates).is_empty()
+            && !estimates.in_place.scattered.contains_key(&build.scan.id)
+    };
+    join.role == Role::Written
+        && !join.intersects
+        && TableRead::of(&join.build, estimates).is_some_and(is_readable)
+        && may_replicate_build(join, estimates)
+}
+
+/// Whether each preserved row keeps only its first match. One task must then see all of its matches.
+pub fn keeps_first_match(join: &Join, estimates: &Estimates) -> bool {
+    join.residual.iter().any(|&expr| estimates.expr(expr).keeps_first_match)
 }
 
 /// Whether the join's sides may change places. Marks are about one side, and stay with it. A
 /// preserved side that cannot be marked stays the probe side, where each row is decided by itself.
 pub fn may_flip(join: &Join, estimates: &Estimates) -> bool {
     is_plain(join)
+        // Flipped, such a join must be a shuffle, which without keys is a single task.
+        && !(join.keys.is_empty() && keeps_first_match(join, estimates))
         && (matches!(join.kind, JoinKind::Inner | JoinKind::Full) || may_mark(join, estimates))
 }
 
@@ -53,6 +75,7 @@ pub fn may_change_strategy(join: &Join) -> bool {
 /// Marks tie a join to the one that reads them, so neither can be begun again or copied alone.
 pub fn has_no_marks(plan: &Plan) -> bool {
     plan.joins().iter().all(|join| join.marks.is_none())
+        && !plan.any(&|it| diverts_to(it).is_some())
 }
 
 /// Whether `plan` describes all of its rows and none of its progress, and so could be begun again.
@@ -106,7 +129,7 @@ pub fn only_selects(columns: &[(ColumnId, Value)]) -> bool {
 
 /// Whether the build side's verdicts must go through marks.
 pub fn needs_marks(join: &Join) -> bool {
-    let replicated = join.strategy == Strategy::Broadcast || join.role == Role::Hot;
+    let replicated = join.strategy != Strategy::Shuffle || join.role == Role::Hot;
     replicated && join.kind.preserves(Side::Build) && join.marks.is_none()
 }
 
@@ -129,7 +152,7 @@ pub fn side_to_filter(join: &Join, column: ColumnId) -> Option<Side> {
 /// drop them on `column`.
 pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<ColumnId> {
     match operator {
-        Operator::Filter(_) => Some(column),
+        Operator::Filter(_) | Operator::Divert(_) => Some(column),
         Operator::Project(columns) => match columns.iter().find(|output| output.0 == column)?.1 {
             Value::Column(source) => Some(source),
             Value::Expr(_) | Value::Null | Value::Number(_) => None,
@@ -141,6 +164,7 @@ pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<Colu
         Operator::Window(window) => window.partition.contains(&column).then_some(column),
         Operator::TopN(list) => list.partition.contains(&column).then_some(column),
         Operator::Sort { .. } | Operator::Limit { .. } | Operator::Unnest { .. } => None,
+        Operator::HotKeyFilter(_) => None,
     }
 }
 
@@ -155,7 +179,9 @@ pub fn can_fail(operator: &Operator, estimates: &Estimates) -> bool {
         Operator::PartialAggregate(aggregate) => aggregate.calls.iter().any(|it| fallible(it.call)),
         Operator::Window(window) => window.calls.iter().any(|call| fallible(call.1)),
         Operator::FinalAggregate(_)
+        | Operator::HotKeyFilter(_)
         | Operator::TopN(_)
+        | Operator::Divert(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }
         | Operator::Unnest { .. } => false,
@@ -185,16 +211,35 @@ pub fn check(fragment: &Fragment, cut: Cut, estimates: &Estimates) -> Result<()>
     for step in &fragment.steps {
         let legal = match step {
             Step::Join(join) => {
-                let sees_all =
-                    join.build.broadcast.is_none() && matches!(cut, Cut::Buckets | Cut::Whole);
+                let is_shuffle = join.strategy() == Strategy::Shuffle;
+                let sees_all = is_shuffle && matches!(cut, Cut::Buckets | Cut::Whole);
                 let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
+<<<<<<< main
                 let finds_matches = join.build.broadcast.is_some()
                     || !matches!(cut, Cut::Anywhere | Cut::Keys | Cut::Rows);
                 let draws = join.residual.iter().any(|&expr| estimates.expr(expr).volatile);
                 finds_matches && (sees_all || !decides_build) && !(draws && join.marks.is_some())
+||||||| base
+                let finds_matches =
+                    join.build.broadcast.is_some() || !matches!(cut, Cut::Anywhere | Cut::Keys);
+                let draws = join.residual.iter().any(|&expr| estimates.expr(expr).volatile);
+                finds_matches && (sees_all || !decides_build) && !(draws && join.marks.is_some())
+=======
+                let finds_matches = !is_shuffle || !matches!(cut, Cut::Anywhere | Cut::Keys);
+                let mut residual = join.residual.iter().map(|&expr| estimates.expr(expr));
+                let needs_all_matches = residual.any(|it| it.volatile || it.keeps_first_match);
+                finds_matches
+                    && (sees_all || !decides_build)
+                    && !(needs_all_matches && join.marks.is_some())
+            }
+            Step::Apply(Operator::Window(window)) if cut == Cut::Keys => {
+                window.division.is_some() && std::ptr::eq(step, &fragment.steps[0])
+>>>>>>> growth
             }
             Step::Apply(Operator::FinalAggregate(_) | Operator::Window(_)) => {
+                let mut before = fragment.steps.iter().take_while(|it| !std::ptr::eq(*it, step));
                 matches!(cut, Cut::Buckets | Cut::Whole)
+                    || before.any(|it| matches!(it, Step::Apply(Operator::Divert(_))))
             }
             Step::Apply(_) => true,
         };

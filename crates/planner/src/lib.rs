@@ -17,11 +17,21 @@ mod estimates;
 mod explain;
 mod first_slices;
 mod forecast;
+mod giant_windows;
 mod graph;
+<<<<<<< main
 mod later_rounds;
+||||||| base
+=======
+mod in_place;
+mod late_columns;
+>>>>>>> growth
 mod launch;
 mod legality;
+mod lifetimes;
+mod lookup;
 mod order;
+mod own_keys;
 mod pipeline;
 mod plan;
 mod planner;
@@ -33,11 +43,13 @@ mod sample;
 mod skipping;
 mod slicing;
 mod stage;
+mod table_rows;
 #[cfg(test)]
 mod tests;
 mod translate;
 
 pub use cost::Capacity;
+pub use in_place::BuildTables;
 pub use planner::{Command, Planner};
 pub use profile::Versions;
-pub use stage::{PlannedSlice, Relay, Stage};
+pub use stage::{PlannedSlice, Stage, StageScan};

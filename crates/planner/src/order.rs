@@ -4,6 +4,8 @@
 //! shrunk greedily, so that planning time stays bounded.
 
 mod cycles;
+mod filtering;
+mod in_place;
 mod sparing;
 
 use std::collections::BTreeMap;
@@ -58,6 +60,8 @@ struct Joined {
     width: f64,
     neighbours: Set,
     references: Set,
+    /// The inputs in whose order its rows come: the one that drives, and those joined to it in place.
+    ordered: Set,
     /// The part of the cost that filters from above could still spare.
     sparable: f64,
     cost: f64,
@@ -103,13 +107,26 @@ impl<'a> Search<'a> {
         }
     }
 
-    pub fn current(&self) -> Tree {
+    fn current(&self) -> Tree {
         let placed = self.graph.placed.iter();
         placed.map(|join| (join.probe | join.build, (join.probe, join.build))).collect()
     }
 
     pub fn cost(&self, tree: &Tree) -> f64 {
-        self.evaluate(tree, self.graph.all()).cost
+        self.evaluate(tree, self.graph.all(), true).cost
+    }
+
+    /// The cost of the joins as they stand. A chain round a cycle makes every path unless it was
+    /// planned as an intersection, which it was not if only samples have revealed the cycle.
+    pub fn current_cost(&self) -> f64 {
+        let mut placed = self.graph.placed.iter();
+        let intersects = placed.any(|it| it.probe | it.build == self.cycle && it.join.intersects);
+        self.evaluate(&self.current(), self.graph.all(), intersects).cost
+    }
+
+    /// Whether the plan for `tree` joins `set` as part of an intersection.
+    pub fn intersects(&self, tree: &Tree, set: Set) -> bool {
+        within(set, self.cycle) && self.intersection(tree).is_some()
     }
 
     /// The cost of the output, which is the same for every tree.
@@ -118,13 +135,15 @@ impl<'a> Search<'a> {
         cost::gather(all.rows, all.width)
     }
 
-    fn evaluate(&self, tree: &Tree, set: Set) -> Joined {
-        if let Some(closed) = self.intersection(tree).filter(|_| set == self.cycle) {
+    fn evaluate(&self, tree: &Tree, set: Set, may_intersect: bool) -> Joined {
+        if let Some(closed) = self.intersection(tree).filter(|_| may_intersect && set == self.cycle)
+        {
             return closed;
         }
         let mut joined = self.describe(set);
         if let Some(&(probe, build)) = tree.get(&set) {
-            joined = self.join(&joined, &self.evaluate(tree, probe), &self.evaluate(tree, build)).1;
+            let [probe, build] = [probe, build].map(|it| self.evaluate(tree, it, may_intersect));
+            joined = self.join(&joined, &probe, &build).1;
         }
         joined
     }
@@ -139,7 +158,7 @@ impl<'a> Search<'a> {
             let table =
                 Some(self.input(&built, &probing)).filter(|&it| self.costs.may_broadcast(it))?;
             let table =
-                cost::Input { rows: INDEXES_IN_A_CYCLE * table.rows, in_place: true, ..table };
+                cost::Input { rows: INDEXES_IN_A_CYCLE * table.rows, is_aligned: true, ..table };
             cost +=
                 self.costs.join(Strategy::Broadcast, self.input(&probing, &built), table, false)
                     + cost::gather(whole.rows, whole.width)
@@ -288,6 +307,7 @@ impl<'a> Search<'a> {
                 + KEY_WIDTH * open as f64,
             neighbours: members(set).fold(0, |all, index| all | self.neighbours[index]),
             references: members(set).fold(0, |all, index| all | self.references[index]),
+            ordered: if set.is_power_of_two() { set } else { 0 },
             sparable,
             cost: sparable,
         }
@@ -314,7 +334,7 @@ impl<'a> Search<'a> {
             self.written[side.set.trailing_zeros() as usize];
         cost::Input {
             stored: share,
-            in_place: meets & other.set != 0,
+            is_aligned: meets & other.set != 0,
             is_broadcast,
             least_bytes,
             ..unwritten
@@ -325,20 +345,45 @@ impl<'a> Search<'a> {
     fn join(&self, whole: &Joined, probe: &Joined, build: &Joined) -> (Strategy, Joined) {
         let marked = probe.set.is_power_of_two() && probe.set & self.attached != 0;
         let keyed = keyed(probe, build);
-        let (strategy, matching) =
-            self.costs.best(self.input(probe, build), self.input(build, probe), keyed, marked);
+        let (probed, built) = (self.input(probe, build), self.input(build, probe));
+        let flipped = marked.then(|| self.attachment(probe.set, build.set)).flatten();
+        let (strategy, matching) = match flipped
+            .map(|it| it.0)
+            .filter(|it| crate::legality::keeps_first_match(it, self.graph.estimates))
+        {
+            Some(lookup) if lookup.keys.is_empty() => (Strategy::Shuffle, f64::INFINITY),
+            Some(_) => {
+                (Strategy::Shuffle, self.costs.join(Strategy::Shuffle, probed, built, false))
+            }
+            None => {
+                let best = self.costs.best(probed, built, keyed, marked);
+                let alignment = || self.alignment(probe.ordered, build.set);
+                let in_place = build.set.is_power_of_two().then(|| {
+                    self.costs.in_place([probed, built], whole.rows, marked, best.1, alignment)
+                });
+                in_place.flatten().map_or(best, |cost| (Strategy::InPlace, cost))
+            }
+        };
+        let ordered = match strategy {
+            Strategy::Broadcast => probe.ordered,
+            Strategy::InPlace => probe.ordered | build.set,
+            Strategy::Shuffle => 0,
+        };
         let pairs = match (keyed, probe.rows.min(build.rows) <= 1.0) {
             (true, _) => 0.0,
             (false, true) => probe.rows * build.rows,
             (false, false) => probe.rows * build.rows * KEYLESS_PENALTY,
         };
+        let filtered =
+            (strategy == Strategy::Shuffle).then(|| self.filtered_shuffle(whole, probe, build));
+        let matching = filtered.flatten().map_or(matching, |cost| cost.min(matching));
         let bounded = probe.references & build.set != 0 || build.references & probe.set != 0;
         let risk = if bounded { 0.0 } else { FAN_OUT_RISK };
         let spared = self.spared(probe, build);
         let own = matching + risk + pairs + cost::gather(whole.rows, whole.width);
         let cost = probe.cost + build.cost + own - spared;
         let sparable = probe.sparable + build.sparable - spared;
-        (strategy, Joined { cost, sparable, ..*whole })
+        (strategy, Joined { cost, sparable, ordered, ..*whole })
     }
 
     /// The plan for `tree`. A join that is still between the same inputs keeps its id and history.
@@ -371,7 +416,7 @@ impl<'a> Search<'a> {
             let sides = (self.assemble(tree, probe, spare), self.assemble(tree, build, spare));
             let mut join = self.bare_join(probe, build, spare);
             (join.probe, join.build) = sides;
-            if within(set, self.cycle) && self.intersection(tree).is_some() {
+            if self.intersects(tree, set) {
                 (join.intersects, join.strategy) = (true, Strategy::Broadcast);
                 join.history.weighed = false;
             }
@@ -410,6 +455,9 @@ impl<'a> Search<'a> {
         join.expected_build = old.expected_build.filter(|_| same.is_some());
         if flip {
             join.flip();
+            if !crate::legality::may_replicate_build(&join, self.graph.estimates) {
+                join.strategy = Strategy::Shuffle;
+            }
         }
         if attachment.is_none() {
             join.keys =
@@ -417,7 +465,11 @@ impl<'a> Search<'a> {
         }
         if same.is_none() && attachment.is_none() {
             let sides = (self.describe(probe), self.describe(build));
-            join.strategy = self.join(&self.describe(probe | build), &sides.0, &sides.1).0;
+            join.strategy = match self.join(&self.describe(probe | build), &sides.0, &sides.1).0 {
+                // That takes a pivot of its own, which tests that it is legal.
+                Strategy::InPlace => Strategy::Shuffle,
+                other => other,
+            };
         }
         if same.is_none() {
             join.history = old.history.moved();

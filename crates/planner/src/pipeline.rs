@@ -11,9 +11,10 @@ use pivotwell_protocol::{
 };
 
 use crate::estimates::Estimates;
+use crate::in_place::BuildTable;
 use crate::plan::{Columns, Origin, Source};
-use crate::slicing::{Portion, fits_one_order, rows_of};
-use crate::{cost, legality};
+use crate::slicing::Portion;
+use crate::{cost, legality, own_keys};
 
 /// A source of up to this many rows may as well be one task.
 const FEW_ROWS: f64 = 16_384.0;
@@ -47,6 +48,8 @@ pub struct Pipeline {
     /// The branch taken at each union, from the source up.
     pub path: Vec<usize>,
     pub steps: Vec<Step>,
+    /// One for each of the steps that join in place.
+    pub build_tables: Vec<BuildTable>,
     pub cut: Cut,
     /// The rows of the source before any filter. They come from footers or commits, not estimates.
     pub input_rows: f64,
@@ -78,7 +81,7 @@ impl Pipeline {
     pub fn new(source: &Source, needed: &Columns, estimates: &Estimates) -> Self {
         let (all, input_rows, source_rows, layout, skewed) = match &source.origin {
             Origin::Table(scan) => {
-                let input = scan.extents.iter().map(|extent| extent.len() as f64).sum::<f64>();
+                let input = scan.rows.len() as f64;
                 let known = &estimates.scans[scan.id.0];
                 let passing = input * known.selectivity * known.runtime_selectivity;
                 (scan.fields.iter().map(|field| field.1).collect(), input, passing, None, false)
@@ -97,6 +100,7 @@ impl Pipeline {
             source: source.clone(),
             path: Vec::new(),
             steps: Vec::new(),
+            build_tables: Vec::new(),
             cut: Cut::Anywhere,
             input_rows,
             source_rows,
@@ -116,7 +120,7 @@ impl Pipeline {
             layout,
             skewed,
             few: input_rows <= FEW_ROWS
-                && !matches!(&source.origin, Origin::Table(scan) if !fits_one_order(&scan.extents)),
+                && !matches!(&source.origin, Origin::Table(scan) if !scan.rows.fit_one_order()),
         }
     }
 
@@ -129,11 +133,19 @@ impl Pipeline {
     pub fn usual_time(&self, portions: &[Portion], estimates: &Estimates) -> Duration {
         let rows: f64 = portions.iter().map(|it| it.rows).sum();
         let read = match self.source.origin {
-            Origin::Table(_) => rows_of(portions.iter().flat_map(|it| &it.extents)) as f64,
+            Origin::Table(_) => portions.iter().map(|it| it.read.len() as f64).sum(),
             Origin::Sealed { .. } => rows,
         };
         let work = rows * self.work - (rows - read) * self.reading(estimates);
         Duration::from_nanos((work / portions.len() as f64).min(cost::LARGEST_TASK) as u64)
+    }
+
+    /// All rows of the table that it scans some of, or else its input rows. At least 1.
+    pub fn table_rows(&self) -> f64 {
+        match &self.source.origin {
+            Origin::Table(scan) => scan.rows.files().summary().rows.0.max(1) as f64,
+            Origin::Sealed { .. } => self.input_rows.max(1.0),
+        }
     }
 
     /// Whether it only reads sealed blocks.
@@ -141,8 +153,22 @@ impl Pipeline {
         self.steps.is_empty() && matches!(self.source.origin, Origin::Sealed { .. })
     }
 
+    /// Whether its slices, one after another, yield all rows in the order of a sort or a window.
+    pub fn is_ordered(&self) -> bool {
+        self.cut == Cut::Keys && self.path.is_empty() && self.fanouts.is_empty()
+    }
+
+    /// Whether one bucket has much of its source.
+    pub fn is_skewed(&self) -> bool {
+        self.skewed
+    }
+
+    /// Or diverted rows, which are a second output of each task in the same way.
     pub fn writes_marks(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step, Step::Join(join) if join.marks.is_some()))
+        self.steps.iter().any(|step| match step {
+            Step::Join(join) => join.marks.is_some(),
+            Step::Apply(operator) => matches!(operator, Operator::Divert(_)),
+        })
     }
 
     /// Arranges for the rows that `needs` wants together to be in one task, if no exchange is needed.
@@ -208,7 +234,13 @@ impl Pipeline {
         }
         let mut operator = operator.clone();
         self.work += self.flow
-            * if matches!(operator, Operator::Filter(_) | Operator::Project(_)) {
+            * if matches!(
+                operator,
+                Operator::Filter(_)
+                    | Operator::Project(_)
+                    | Operator::Divert(_)
+                    | Operator::HotKeyFilter(_)
+            ) {
                 2.0
             } else {
                 25.0
@@ -245,14 +277,35 @@ impl Pipeline {
             Operator::Window(window) => {
                 self.repeatable &= !window.calls.iter().any(|call| volatile(call.1));
                 self.columns.extend(window.calls.iter().map(|call| call.0));
+                // Each range of a divided window needs a task of its own, however few its rows.
+                self.few &= self.cut != Cut::Keys;
             }
             Operator::TopN(_) => {}
+<<<<<<< main
             Operator::Sort { keys, fetch } => {
                 self.repeatable &= fetch.is_none() || self.has_one_order(keys, estimates)
             }
             Operator::Limit { .. }
                 if matches!(self.steps.last(), Some(Step::Apply(Operator::Sort { keys, .. }))
                     if self.repeatable && self.has_one_order(keys, estimates)) => {}
+||||||| base
+            Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
+=======
+            Operator::Divert(diversion) => {
+                let is_first = estimates.exchange(diversion.sink.exchange).outputs.is_empty();
+                let field = own_keys::scanned_field(self, &self.steps, diversion.key, estimates);
+                diversion.field = field.filter(|_| is_first);
+                self.marks_vary |= !self.repeatable;
+            }
+            // The rows of hot keys are joined where they lie. The few others are gathered anew, or one
+            // task would have to fetch the whole of a hot bucket to find them.
+            Operator::HotKeyFilter(filter) => {
+                self.flow *= filter.selectivity;
+                self.skewed = false;
+                self.layout.take_if(|_| !filter.keeps_hot);
+            }
+            Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
+>>>>>>> growth
             // One that is never reached chooses no rows, so they are the same each time.
             Operator::Limit { skip: 0, fetch: Some(fetch) }
                 if self.has_fewer(*fetch, estimates) => {}
@@ -294,8 +347,7 @@ impl Pipeline {
         };
         let is_short = || match &self.source.origin {
             Origin::Table(scan) => {
-                scan.extents.iter().all(|extent| extent.rows.file.nominal_rows.is_none())
-                    && rows_of(&*scan.extents) < rows
+                scan.rows.files().summary().unmeasured_files == 0 && scan.rows.len() < rows
             }
             Origin::Sealed { parts, .. } => estimates.parts_bound(parts).rows.0 < rows,
         };
@@ -344,17 +396,22 @@ impl Pipeline {
     }
 
     pub fn fragment(&self, sink: Sink) -> Fragment {
+        let (source, steps) = (self.source_of_fragment(), self.steps.clone());
+        Fragment { source, steps, sink, multiways: Vec::new() }
+    }
+
+    pub fn source_of_fragment(&self) -> protocol::Source {
         let columns = self.source_columns.clone();
-        let source = match &self.source.origin {
+        match &self.source.origin {
             Origin::Table(scan) => protocol::Source::Scan(protocol::Scan {
                 table: scan.table,
                 fields: scan.fields.clone(),
                 filters: scan.filters.clone(),
                 runtime_filters: scan.runtime_filters.clone(),
+                key_ranges: scan.spans.iter().map(|(pair, &span)| (pair.0, span)).collect(),
                 output: columns,
             }),
             Origin::Sealed { .. } => protocol::Source::Exchange { columns },
-        };
-        Fragment { source, steps: self.steps.clone(), sink, multiways: Vec::new() }
+        }
     }
 }

@@ -8,11 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Blocks, Bytes, ColumnId, ExchangeId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout,
-    Marks, Operator, RuntimeFilter, Side, Size, Span, StageId, Strategy, TableId, Zone,
+    Blocks, ColumnId, ExchangeId, ExprId, JoinId, JoinKey, JoinKind, Layout, Marks, Operator,
+    RuntimeFilter, Side, Size, Span, StageId, Strategy, TableId,
 };
 
+<<<<<<< main
 use crate::later_rounds::LaterRounds;
+||||||| base
+=======
+use crate::table_rows::TableRows;
+>>>>>>> growth
 
 pub type Columns = BTreeSet<ColumnId>;
 
@@ -61,21 +66,11 @@ pub struct Scan {
     pub runtime_filters: Vec<RuntimeFilter>,
     /// For each pair of a column and a build side's key that it has met: where a match can lie.
     pub spans: BTreeMap<(ColumnId, ColumnId), Span>,
-    pub extents: Arc<[Extent]>,
-    /// The share of the table that the extents cover.
+    pub rows: TableRows,
+    /// The share of the table that its rows are.
     pub share: f64,
     /// Another branch of a split reads the same rows. The two share their estimates.
     pub is_copied: bool,
-}
-
-/// A row group, or a part of one.
-#[derive(Clone, Debug)]
-pub struct Extent {
-    pub rows: FileRows,
-    pub bytes: Bytes,
-    /// Those of its file, and its place among them.
-    pub zones: Arc<[Zone]>,
-    pub row_group: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -139,6 +134,8 @@ pub struct History {
     /// Its sides have changed places an odd number of times.
     pub mirrored: bool,
     pub resized: bool,
+    /// It is a part of a split join that has only some keys of its buckets.
+    pub is_split_by_key: bool,
     /// The input rows of the slice for which it was last resized.
     pub straggler_rows: Option<f64>,
 }
@@ -159,7 +156,7 @@ pub struct Filling {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Awaited {
     Shared(usize),
-    /// Sealed when no join that writes them is left in the plan.
+    /// Marks or diverted rows. They are sealed when nothing that writes them is left in the plan.
     Marks(ExchangeId),
     LastRound,
 }
@@ -350,6 +347,17 @@ impl Plan {
         stages
     }
 
+    /// The exchanges that are being written anywhere in it.
+    pub fn fillings(&self) -> Vec<ExchangeId> {
+        let mut exchanges = Vec::new();
+        self.visit(&mut |plan| {
+            if let Plan::Filling(filling) = plan {
+                exchanges.push(filling.exchange);
+            }
+        });
+        exchanges
+    }
+
     /// The stages whose rows come out of it.
     pub fn driving_stages(&self) -> Vec<StageId> {
         self.drivers().into_iter().filter_map(|source| source.stage).collect()
@@ -367,12 +375,6 @@ impl Plan {
     }
 }
 
-impl Extent {
-    pub fn len(&self) -> u64 {
-        self.rows.rows.end - self.rows.rows.start
-    }
-}
-
 fn gathered(add: impl FnOnce(&mut Vec<ColumnId>)) -> Columns {
     let mut columns = Vec::new();
     add(&mut columns);
@@ -383,7 +385,9 @@ impl Apply {
     fn add_columns(&self, to: &mut Vec<ColumnId>) {
         match &self.operator {
             Operator::Filter(_)
+            | Operator::HotKeyFilter(_)
             | Operator::TopN(_)
+            | Operator::Divert(_)
             | Operator::Sort { .. }
             | Operator::Limit { .. } => self.input.add_columns(to),
             Operator::Project(columns) => to.extend(columns.iter().map(|column| column.0)),
@@ -459,7 +463,7 @@ impl Join {
         self.kind = flipped(self.kind);
         self.expected_build = None;
         self.history = self.history.flipped();
-        if self.history.build_ruled_out {
+        if self.history.build_ruled_out || self.strategy == Strategy::InPlace {
             self.strategy = Strategy::Shuffle;
         }
     }

@@ -16,8 +16,12 @@ use crate::estimates::Estimates;
 use crate::legality;
 use crate::plan::{Columns, Filling, History, Join, Plan};
 use crate::query::Query;
-use crate::stage::{Launched, Stage};
+use crate::slicing::{Cutter, Portion};
+use crate::stage::{Launched, PlannedSlice, Stage};
 use crate::translate::Translator;
+
+/// Each report that is followed costs planning and a journal entry, several times a second.
+const MOST_SLICES_FOLLOWED: usize = 512;
 
 /// What the scheduler must do, in this order.
 #[derive(Clone, Debug)]
@@ -25,6 +29,12 @@ pub enum Command {
     /// Comes before every stage of the version that it begins.
     Record(Adaptation),
     Launch(Stage),
+    /// The stage has these further slices, and about `uncut` more can be asked for.
+    Extend {
+        stage: StageId,
+        slices: Vec<PlannedSlice>,
+        uncut: usize,
+    },
     /// Retire the stage's uncommitted slices. None of them may commit from now on.
     Stop(StageId),
     /// Nothing has read this exchange, and nothing will.
@@ -91,6 +101,7 @@ impl Planner {
             estimates: &mut estimates,
             next_join: &mut next_join,
             padded: Columns::new(),
+            is_order_seen: false,
         };
         let mut plans: Vec<_> =
             query.shared.into_iter().map(|shared| translator.plan(shared)).collect();
@@ -139,6 +150,9 @@ impl Planner {
         let mut plans = take(&mut self.plans);
         for (plan, needed) in plans.iter_mut().zip(needed) {
             self.choose_strategies(plan, &needed);
+            if self.fetch_columns_late(plan, &needed) {
+                self.choose_strategies(plan, &needed);
+            }
         }
         self.plans = plans;
         self.plan_later_rounds();
@@ -174,21 +188,25 @@ impl Planner {
     }
 
     fn choose_strategies(&self, plan: &mut Plan, needed: &Columns) {
+        // Whether a join can be done in place depends on the strategies of those below it.
+        let below = self.estimates.needed_of_children(plan, needed);
+        for (child, needed) in plan.children_mut().into_iter().zip(below) {
+            self.choose_strategies(child, &needed);
+        }
         if let Plan::Join(join) = plan {
             join.strategy = match self.settings.join_strategy {
                 _ if !legality::may_replicate_build(join, &self.estimates) => Strategy::Shuffle,
                 JoinStrategy::Shuffle if !join.keys.is_empty() => Strategy::Shuffle,
                 JoinStrategy::Shuffle | JoinStrategy::Broadcast => Strategy::Broadcast,
-                JoinStrategy::Auto => {
-                    adapt::cheaper_strategy(&self.estimates, &self.costs, join, needed)
+                JoinStrategy::InPlace if legality::may_join_in_place(join, &self.estimates) => {
+                    Strategy::InPlace
+                }
+                JoinStrategy::Auto | JoinStrategy::InPlace => {
+                    adapt::cheapest_strategy(&self.estimates, &self.costs, join, needed)
                 }
             };
             join.history = History::default();
             join.expected_build = Some(self.expected_build(join, needed));
-        }
-        let below = self.estimates.needed_of_children(plan, needed);
-        for (child, needed) in plan.children_mut().into_iter().zip(below) {
-            self.choose_strategies(child, &needed);
         }
     }
 
@@ -218,18 +236,24 @@ impl Planner {
         self.version
     }
 
-    fn begin_event(&mut self) {
+    pub(crate) fn begin_event(&mut self) {
         self.estimates.effort.begin_event(self.allowance.work());
     }
 
     /// Ends an event.
-    fn answer(&mut self) -> Vec<Command> {
+    pub(crate) fn answer(&mut self) -> Vec<Command> {
         self.estimates.effort.end_event();
         take(&mut self.commands)
     }
 
     pub fn start(&mut self) -> Vec<Command> {
+        if self.estimates.tables.iter().any(|table| table.files.is_detached()) {
+            return vec![Command::Fail(Error::internal("a table's files were never attached"))];
+        }
         self.begin_event();
+        if self.stages.is_empty() && self.launch_lookup(BTreeMap::new()) {
+            return self.answer();
+        }
         if self.settings.adaptive {
             if self.settings.file_statistics {
                 self.observe_listing();
@@ -242,6 +266,31 @@ impl Planner {
         self.advance()
     }
 
+    /// The scheduler is running out of a long scan's slices. The answer is one [`Command::Extend`],
+    /// which has no slices if bounds have ruled out all the files that one event may test.
+    pub fn cut_more(&mut self, id: StageId) -> Vec<Command> {
+        self.extend(id, |cutter| cutter.cut(usize::MAX));
+        take(&mut self.commands)
+    }
+
+    fn extend(&mut self, id: StageId, cut: impl FnOnce(&mut Cutter) -> Vec<Portion>) {
+        let stage = &mut self.stages[id.index()];
+        let (slices, uncut) =
+            if stage.running { (stage.extend(cut), stage.uncut_slices()) } else { (Vec::new(), 0) };
+        self.commands.push(Command::Extend { stage: id, slices, uncut });
+    }
+
+    /// Cuts more of a stage that has just committed a slice, if the scheduler would not ask for it:
+    /// the first commit has left a limit unmet, or the stage has nothing else to run.
+    fn keep_cutting(&mut self, id: StageId) {
+        let stage = &self.stages[id.index()];
+        let sink = self.estimates.exchange(stage.fragment.sink.exchange);
+        let is_due = stage.slices_underway() == 0 || sink.enough.is_some() && stage.commits == 1;
+        if stage.cutter.is_some() && is_due {
+            self.extend(id, |cutter| cutter.cut_at_least_one(1));
+        }
+    }
+
     /// A slice has been committed. Its outputs take the next places in their exchanges' manifests.
     pub fn commit(
         &mut self,
@@ -251,12 +300,17 @@ impl Planner {
         finished: &Finished,
     ) -> Vec<Command> {
         self.begin_event();
+        if self.is_looking_up() {
+            self.commit_lookup(id, holder, finished);
+            return self.answer();
+        }
         let stage = &mut self.stages[id.index()];
         stage.commit(slice, &finished.counts);
         self.allowance.earn(stage.forecast.commit(slice, &finished.counts));
         let (complete, count_varies) = (stage.slices_left == 0, stage.count_varies);
         let (mut decisive, leading) = (complete, stage.sample.written);
         self.record_spills(id, &finished.counts);
+        self.record_searches(id, &finished.counts);
         for output in &finished.outputs {
             let exchange = self.estimates.exchange_mut(output.exchange);
             let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
@@ -265,8 +319,10 @@ impl Planner {
             decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
             decisive |= exchange.has_enough();
         }
+        self.keep_cutting(id);
         if self.settings.adaptive {
             decisive |= self.checkpoint(id) || self.owes_review();
+            decisive |= self.watch_fetches(id, slice, &finished.counts);
         }
         if complete {
             self.halt_all([id]);
@@ -336,7 +392,8 @@ impl Planner {
     }
 
     /// Whether [`Self::progress`] has a use for these counts: those of joins, and those of a slice
-    /// that has written far more than it was expected to in all.
+    /// that has written far more than it was expected to in all. Of a very wide stage's ordinary
+    /// slices, a sample is enough.
     pub fn is_news(&self, id: StageId, slice: usize, counts: &Counts) -> bool {
         let stage = &self.stages[id.index()];
         let exchange = self.estimates.exchange(stage.fragment.sink.exchange);
@@ -344,10 +401,16 @@ impl Planner {
         let expected = exchange.expected.rows.0 as f64 * share * self.settings.divergence_threshold;
         let overflows = matches!(exchange.layout, Layout::Hashed(_))
             && counts.written.0 as f64 > expected.max(ROWS_TO_JUDGE);
+        let one_in = stage.slices_underway().min(self.costs.slots()).div_ceil(MOST_SLICES_FOLLOWED);
+        let is_followed = slice.is_multiple_of(one_in);
         self.settings.adaptive
+            && !self.is_looking_up()
             && stage.running
             && !stage.committed[slice]
-            && (overflows || stage.overflowed || !counts.joins.is_empty())
+            && (overflows
+                || adapt::explodes(counts)
+                || stage.overfetches(slice, counts)
+                || is_followed && (stage.overflowed || !counts.joins.is_empty()))
     }
 
     /// An attempt's join has gone on on disk. Its stage may have been stopped since.
@@ -365,11 +428,13 @@ impl Planner {
         self.begin_event();
         // The attempt may be halted or lost, and never commit.
         self.record_spills(id, counts);
+        self.record_searches(id, counts);
         let stage = &mut self.stages[id.index()];
         self.allowance.earn(stage.forecast.report(slice, counts));
         let straggles = adapt::is_straggler(stage, slice, &self.costs).is_some();
         stage.straggler = straggles.then_some(slice);
-        if self.watch_joins(id) | self.extrapolate(id) | straggles | self.owes_review() {
+        let is_urgent = straggles | self.watch_fetches(id, slice, counts);
+        if self.watch_joins(id) | self.extrapolate(id) | is_urgent | self.owes_review() {
             self.advance()
         } else {
             self.answer()
@@ -417,7 +482,7 @@ impl Planner {
         self.advance()
     }
 
-    fn advance(&mut self) -> Vec<Command> {
+    pub(crate) fn advance(&mut self) -> Vec<Command> {
         if self.is_opening() {
             return self.answer();
         }

@@ -79,6 +79,19 @@ impl Planner {
         Progress { slices_done: done as u64, slices_known: (done + left) as u64 }
     }
 
+    /// Whether a running scan has committed some slices, and has others still uncut.
+    pub fn has_uncut_scan(&self) -> bool {
+        self.running().any(|(_, stage)| stage.cutter.is_some() && stage.commits > 0)
+    }
+
+    /// Whether a pivot has halted such a scan, and a later stage has taken up the rest of it.
+    pub fn has_resumed_uncut_scan(&self) -> bool {
+        self.stages.iter().enumerate().any(|(at, halted)| {
+            let mut later = self.stages[at + 1..].iter().filter(|it| it.version > halted.version);
+            halted.cutter.is_some() && halted.commits > 0 && later.any(|it| it.scan == halted.scan)
+        })
+    }
+
     /// A stage in a few words. The plan knows nothing of relays.
     pub fn describe_stage(&self, id: StageId) -> String {
         let Some(stage) = self.stages.get(id.index()) else { return "relay".into() };
@@ -88,6 +101,7 @@ impl Planner {
         if let Source::Scan(scan) = &stage.fragment.source {
             parts.push(format!("{verb} {}", self.estimates.tables[scan.table.index()].name));
         }
+        parts.extend(stage.fragment.lookup().map(|_| "lookup".into()));
         let joins: Vec<_> = stage.joins().map(|join| join.id.to_string()).collect();
         if !joins.is_empty() {
             parts.push(format!("join {}", joins.join(" ")));
@@ -125,6 +139,7 @@ impl Planner {
         let source = match source {
             Source::Scan(scan) => self.describe_scan(scan.table, &scan.filters),
             Source::Exchange { .. } => "Read shuffled rows".into(),
+            Source::Lookup(_) => "Pass rows between the parts of the lookup".into(),
         };
         let steps = steps.iter().map(|step| match step {
             Step::Apply(operator) => self.describe_operator(operator),
@@ -150,7 +165,13 @@ impl Planner {
                 )
             }
         };
-        [Some(source)].into_iter().chain(steps).chain([Some(sink), Some(start)]).collect()
+        let parts = stage.fragment.lookup().into_iter().flat_map(|it| self.describe_lookup(it));
+        [Some(source)]
+            .into_iter()
+            .chain(parts)
+            .chain(steps)
+            .chain([Some(sink), Some(start)])
+            .collect()
     }
 
     /// The columns by which a stage's output is hashed, if it is.

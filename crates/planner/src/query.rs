@@ -5,12 +5,10 @@
 //! expression stays valid wherever its columns are in reach. Unused columns may be left in: the
 //! planner drops them.
 
-use std::sync::Arc;
-
 use pivotwell_protocol::{
-    Aggregate, Bytes, ColumnId, ExprId, File, Rows, SortKey, Span, TableId, UnnestList, Value,
-    Window, Zone, ZoneKey,
+    Aggregate, ColumnId, ExprId, Rows, SortKey, Span, TableId, UnnestList, Value, Window, ZoneKey,
 };
+pub use pivotwell_snapshot::{ListedFile, Positions, TableSnapshot};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +52,8 @@ pub struct AuditedColumn {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Filing {
     AFileASlice,
+    /// The same, of a stored table, whose files stay on the workers that write them.
+    Stored,
     /// For a small scan, which is then one slice.
     OneFile,
 }
@@ -184,6 +184,9 @@ pub struct Column {
     pub has_unlike_ties: bool,
     /// Of a scanned column: what finds it in the zones of its table's files.
     pub zone: Option<ZoneKey>,
+    /// Of the first column of a scan whose columns may be fetched late: two unused ids for its
+    /// [`ROW_POSITION`](pivotwell_protocol::ROW_POSITION), one for the scan and one for the fetch.
+    pub row_positions: Option<[ColumnId; 2]>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -199,6 +202,10 @@ pub struct Expr {
     pub volatile: bool,
     /// It can raise an error for some row, so it must not be moved to see rows that it would not.
     pub fallible: bool,
+    /// Of a join's residual: the rows that pass it can be searched for, as those in a range can.
+    pub is_searchable: bool,
+    /// Of a left join's residual: it is the order in which each left row keeps only its first match.
+    pub keeps_first_match: bool,
     /// Of a scan's filter: it is true only where this column has a value in this span.
     pub confines: Option<(ColumnId, Span)>,
 }
@@ -209,6 +216,7 @@ pub struct Table {
     /// The catalog's row count, which may be wrong by any factor.
     pub catalog_rows: Rows,
     /// The files, pinned for the whole query.
+<<<<<<< main
     pub files: Vec<ListedFile>,
     /// Of a series: the order of its rows, which a limit and the client get to see.
     pub sorted_by: Option<SortKey>,
@@ -221,6 +229,20 @@ pub struct ListedFile {
     pub row_groups: Vec<(Rows, Bytes)>,
     /// One for each row group, one for them all, or none.
     pub zones: Arc<[Zone]>,
+||||||| base
+    pub files: Vec<ListedFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedFile {
+    pub file: Arc<File>,
+    /// The rows of each row group, and its uncompressed size.
+    pub row_groups: Vec<(Rows, Bytes)>,
+    /// One for each row group, one for them all, or none.
+    pub zones: Arc<[Zone]>,
+=======
+    pub files: TableSnapshot,
+>>>>>>> growth
 }
 
 impl Query {

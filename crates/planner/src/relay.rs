@@ -1,12 +1,12 @@
 //! Relays: stages that only copy rows or merge states, so that many readers need not each call many holders.
 //!
 //! ```text
-//!   a shuffle of small blocks             a broadcast
+//!   a shuffle of small blocks                 a broadcast from many holders
 //!
-//!   h h h h h h h h h   holders           h h h h h h h h h   holders
-//!   \_|_/ \_|_/ \_|_/                     \_______/ \_____/
-//!    a b   a b   a b    relays                1        2      stripes of even size
-//!   each reader calls the a's or the b's     1 2   1 2   1 2  copies, a few readers each
+//!   h h h h h h h h h   holders               h h h h h h h h h   holders
+//!   \_|_/ \_|_/ \_|_/                         \_|_/ \_|_/ \_|_/
+//!    a b   a b   a b    relays                  r     r     r     relays
+//!   each reader calls the a's or the b's      readers pass those on, along their routes
 //! ```
 //!
 //! The plan knows nothing of them. They are put before a stage as it is handed to the scheduler, and
@@ -19,8 +19,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, Aggregate, Blocks, ColumnId, ExchangeId, Fragment, Layout, Operator, Piece,
-    Selection, Sink, Size, Slice, Source, StageId, Step, most_peers,
+    ALL_BUCKETS, Aggregate, Blocks, BucketRange, ColumnId, ExchangeId, Fragment, Layout, Operator,
+    Piece, Selection, Sink, Size, Slice, Source, StageId, Step, most_peers,
 };
 
 use crate::estimates::in_buckets;
@@ -28,7 +28,7 @@ use crate::pipeline::{Cut, Pipeline};
 use crate::plan::Origin;
 use crate::planner::Planner;
 use crate::slicing::{by_holder, divide, pack};
-use crate::stage::{PlannedSlice, Relay, Stage};
+use crate::stage::{PlannedSlice, Stage};
 
 /// Times here are counted in calls. One takes as long as it takes to move this much.
 const BYTES_OF_A_CALL: f64 = 65_536.0;
@@ -38,7 +38,6 @@ const CALLS_OF_A_STAGE: f64 = 8.0;
 const GAIN: f64 = 2.0;
 /// So few workers may as well all call each other.
 const FEW_WORKERS: usize = 16;
-const STRIPE_BYTES: f64 = 4.0 * BYTES_OF_A_CALL;
 /// Fewer bytes of states are merged by one task sooner than by a tree of them.
 const BYTES_WORTH_A_TREE: f64 = 128.0 * BYTES_OF_A_CALL;
 /// Clear of the stages that the plan has, and of the scheduler's own.
@@ -48,10 +47,15 @@ const FIRST_STAGE: u32 = 1 << 30;
 struct Held {
     holders: f64,
     bytes: f64,
-    most_on_one: f64,
 }
 
 impl Planner {
+    /// Whether workers pass a broadcast of `exchange` on, along their [`Route`](pivotwell_protocol::Route)s.
+    pub fn spreads(&self, exchange: ExchangeId) -> bool {
+        self.costs.capacity.workers as usize > FEW_WORKERS
+            || self.chaos.is_some() && exchange.0 % 3 != 2
+    }
+
     /// Launches the relays that pay for `stage`, and has it read from them.
     pub(crate) fn relay_inputs(&mut self, stage: &mut Stage, pipeline: &Pipeline) {
         let forced = self.chaos.as_ref().is_some_and(|chaos| chaos.relays(stage.id));
@@ -59,14 +63,18 @@ impl Planner {
         if workers <= FEW_WORKERS && !forced {
             return;
         }
-        let readers = stage.slices.len().min(workers);
         let buckets: Vec<_> = stage.slices.iter().map(|it| it.slice.buckets.clone()).collect();
         let fragment = Arc::make_mut(&mut stage.fragment);
         for step in &mut fragment.steps {
             let Step::Join(join) = step else { continue };
+            for filter in join.build.in_place.iter_mut().flat_map(|it| &mut it.scan.runtime_filters)
+            {
+                let relayed = self.gather(&filter.side, &[filter.key], forced);
+                filter.side = relayed.unwrap_or_else(|| filter.side.clone());
+            }
             let (side, columns) = (&join.build.side, &join.build.columns);
             let relayed = match join.build.broadcast {
-                Some(_) => self.spread(side, columns, readers, forced),
+                Some(_) => self.gather(side, columns, forced),
                 None => self.regroup(side, columns, &buckets, forced),
             };
             join.build.side = relayed.unwrap_or_else(|| side.clone());
@@ -74,7 +82,7 @@ impl Planner {
         match (&mut fragment.source, &pipeline.source.origin) {
             (Source::Scan(scan), _) => {
                 for filter in &mut scan.runtime_filters {
-                    let relayed = self.spread(&filter.side, &[filter.key], readers, forced);
+                    let relayed = self.gather(&filter.side, &[filter.key], forced);
                     filter.side = relayed.unwrap_or_else(|| filter.side.clone());
                 }
             }
@@ -96,7 +104,7 @@ impl Planner {
                     *planned = PlannedSlice { rows: planned.rows, ..relayed };
                 }
             }
-            (Source::Exchange { .. }, Origin::Table(_)) => {}
+            (Source::Exchange { .. }, Origin::Table(_)) | (Source::Lookup(_), _) => {}
         }
     }
 
@@ -106,10 +114,10 @@ impl Planner {
         &mut self,
         parts: &[Blocks],
         columns: &[ColumnId],
-        buckets: &[Range<u16>],
+        buckets: &[BucketRange],
         forced: bool,
     ) -> Option<Vec<Blocks>> {
-        let Held { holders, bytes, .. } = self.held(parts)?;
+        let Held { holders, bytes } = self.held(parts)?;
         let groups = holders.sqrt().ceil();
         let at_once = buckets.len().min(self.costs.slots()) as f64;
         let ranges = join_up(buckets, (at_once / groups).ceil() as u64);
@@ -131,8 +139,8 @@ impl Planner {
         let cells = ranges
             .iter()
             .flat_map(|range| groups.iter().map(|group| in_buckets(group, range.clone())));
-        let exchange = self.relay(cells.collect(), columns, keys, 1);
-        let column = |(index, range): (usize, Range<u16>)| Blocks {
+        let exchange = self.relay(cells.collect(), columns, keys);
+        let column = |(index, range): (usize, BucketRange)| Blocks {
             selection: Selection::Buckets(range),
             ..whole(exchange, index * groups.len()..(index + 1) * groups.len())
         };
@@ -160,7 +168,7 @@ impl Planner {
             });
         let mut merge = |slices: Vec<PlannedSlice>| {
             let step = Step::Apply(Operator::PartialAggregate(aggregate.clone()));
-            (slices.len(), self.launch_relay(slices, vec![step], columns, Vec::new(), 1))
+            (slices.len(), self.launch_relay(slices, vec![step], columns, Vec::new()))
         };
         let (holders, exchange) = merge(held.collect());
         let groups = divide(0..holders as u64, holders.isqrt() as u64).map(|group| {
@@ -170,51 +178,22 @@ impl Planner {
         Some(vec![whole(exchange, 0..count)])
     }
 
-    /// For `readers` that each read all of `parts`: copies in stripes, so that however large the side
-    /// or the cluster, no worker sends it more than a few times.
-    fn spread(
+    /// For workers that each read all of `parts`: a few outputs, since each holder costs every worker a call.
+    fn gather(
         &mut self,
         parts: &[Blocks],
         columns: &[ColumnId],
-        readers: usize,
         forced: bool,
     ) -> Option<Vec<Blocks>> {
-        let Held { holders, bytes, most_on_one } = self.held(parts)?;
-        let (readers, calls) = (readers as f64, |bytes: f64| 1.0 + bytes / BYTES_OF_A_CALL);
-        let served = readers.sqrt().ceil().max(if forced { 1.0 } else { FEW_WORKERS as f64 });
-        let copies = (readers / served).ceil();
-        let stripes = (bytes / STRIPE_BYTES).ceil().clamp(1.0, served);
-        let hop = CALLS_OF_A_STAGE + (served * calls(bytes / stripes)).max(holders.sqrt());
-        let direct = (holders + calls(bytes)).max(readers * calls(most_on_one));
-        // Each pair that calls also keeps a connection, which waiting a little longer avoids.
-        let crowded = holders.min(readers) > GAIN * served.max(stripes);
-        if GAIN * hop > direct && !crowded && !forced {
-            return None;
-        }
-        let uneven = holders > served || copies * calls(most_on_one) > hop;
-        let sources = if uneven || forced {
-            let pieces = self.stripes(parts, stripes.max(holders.sqrt()));
-            let count = pieces.len();
-            let evened = self.relay(pieces, columns, Vec::new(), 1);
-            if readers <= served {
-                return Some(vec![whole(evened, 0..count)]);
-            }
-            let runs = divide(0..count as u64, stripes as u64);
-            runs.map(|run| vec![whole(evened, run.start as usize..run.end as usize)]).collect()
-        } else {
-            self.stripes(parts, stripes)
-        };
-        let count = sources.len();
-        Some(vec![whole(self.relay(sources, columns, Vec::new(), copies as usize), 0..count)])
+        self.regroup(parts, columns, &[ALL_BUCKETS], forced)
     }
 
     /// `None` if there is nothing that a relay could copy.
     fn held(&self, parts: &[Blocks]) -> Option<Held> {
         let held = by_holder(&self.estimates, parts, f64::MAX);
-        let sizes = held.values().map(|units| units.iter().map(|unit| unit.0).sum::<f64>());
-        let (bytes, most_on_one) = (sizes.clone().sum(), sizes.reduce(f64::max)?);
+        let bytes = held.values().flatten().map(|unit| unit.0).reduce(|all, more| all + more)?;
         let by_keys = parts.iter().any(|part| matches!(part.selection, Selection::Keys { .. }));
-        (!by_keys).then_some(Held { holders: held.len() as f64, bytes, most_on_one })
+        (!by_keys).then_some(Held { holders: held.len() as f64, bytes })
     }
 
     /// About `count` shares of `parts` that take equally long to fetch, each from few holders.
@@ -232,11 +211,9 @@ impl Planner {
         inputs: Vec<Vec<Blocks>>,
         columns: &[ColumnId],
         keys: Vec<ColumnId>,
-        copies: usize,
     ) -> ExchangeId {
-        let slices = inputs.iter().cycle().take(copies * inputs.len());
-        let slices = slices.map(|blocks| slice_of(blocks.clone(), ALL_BUCKETS)).collect();
-        self.launch_relay(slices, Vec::new(), columns, keys, copies)
+        let slices = inputs.into_iter().map(|blocks| slice_of(blocks, ALL_BUCKETS)).collect();
+        self.launch_relay(slices, Vec::new(), columns, keys)
     }
 
     fn launch_relay(
@@ -245,7 +222,6 @@ impl Planner {
         steps: Vec<Step>,
         columns: &[ColumnId],
         keys: Vec<ColumnId>,
-        copies: usize,
     ) -> ExchangeId {
         let mut columns = columns.to_vec();
         for key in &keys {
@@ -253,11 +229,22 @@ impl Planner {
                 columns.push(*key);
             }
         }
-        let layout = Layout::Hashed(keys);
+        self.hand_over_relay(slices, steps, [columns.clone(), columns], Layout::Hashed(keys))
+    }
+
+    pub(crate) fn hand_over_relay(
+        &mut self,
+        slices: Vec<PlannedSlice>,
+        steps: Vec<Step>,
+        [columns_read, columns]: [Vec<ColumnId>; 2],
+        layout: Layout,
+    ) -> ExchangeId {
         let exchange = self.estimates.add_exchange(layout.clone(), Size::default());
-        let source = Source::Exchange { columns: columns.clone() };
+        let source = Source::Exchange { columns: columns_read };
         let sink = Sink { exchange, columns, layout, sketch: Vec::new() };
         self.hand_over(Stage {
+            scan: None,
+            build_tables: Default::default(),
             id: StageId(FIRST_STAGE + exchange.0),
             usual: Duration::ZERO,
             version: self.version,
@@ -267,28 +254,34 @@ impl Planner {
             repeatable: true,
             steady_marks: false,
             owns_source: false,
-            relay: Some(Relay { copies }),
+            is_relay: true,
         });
         exchange
     }
 }
 
-fn whole(exchange: ExchangeId, outputs: Range<usize>) -> Blocks {
+pub fn whole(exchange: ExchangeId, outputs: Range<usize>) -> Blocks {
     let outputs = outputs.start as u32..outputs.end as u32;
     Blocks { exchange, outputs, selection: Selection::Buckets(ALL_BUCKETS) }
 }
 
-fn slice_of(blocks: Vec<Blocks>, buckets: Range<u16>) -> PlannedSlice {
+pub fn slice_of(blocks: Vec<Blocks>, buckets: BucketRange) -> PlannedSlice {
     let pieces = blocks.into_iter().map(Piece::Blocks).collect();
-    PlannedSlice { slice: Slice { pieces, buckets }, near: None, rows: 1.0 }
+    PlannedSlice {
+        slice: Slice { pieces, buckets },
+        positions: Default::default(),
+        near: None,
+        rows: 1.0,
+    }
 }
 
 /// Up to `count` ranges, each spanning some neighbours among `ranges`, which are equal or disjoint.
-fn join_up(ranges: &[Range<u16>], count: u64) -> Vec<Range<u16>> {
-    let mut ranges = ranges.to_vec();
+fn join_up(ranges: &[BucketRange], count: u64) -> Vec<BucketRange> {
+    let mut ranges = Vec::from_iter(ranges.iter().map(|range| &range.prefixes));
     ranges.sort_by_key(|range| range.start);
     ranges.dedup();
     divide(0..ranges.len() as u64, count)
         .map(|run| ranges[run.start as usize].start..ranges[run.end as usize - 1].end)
+        .map(|prefixes| BucketRange { prefixes })
         .collect()
 }

@@ -2,17 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::mem::take;
-use std::ops::Range;
 
 use pivotwell_protocol::{
+<<<<<<< main
     ColumnId, Error, ExchangeId, JoinKind, Operator, Side, SqlState, StageId, Strategy, Value,
+||||||| base
+    ColumnId, Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value,
+=======
+    BucketRange, ColumnId, Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value,
+>>>>>>> growth
 };
 
 use crate::estimates::restricted;
 use crate::legality;
+use crate::own_keys::diverts_to;
 use crate::pipeline::Cut;
 use crate::plan::{Awaited, Origin, Plan, Recursive, Source};
 use crate::planner::{Command, Planner};
+use crate::slicing::Portion;
 use crate::stage::Launched;
 use crate::translate::{added_join, deduplicated};
 
@@ -37,8 +44,14 @@ impl Planner {
             self.commands.push(Command::Stop(id));
         }
         let stage = &self.stages[id.index()];
+<<<<<<< main
         let is_answer = stage.fragment.sink.exchange == self.result;
         if is_answer && stage.cut.is_ordered() && stage.slices_left > 0 {
+||||||| base
+        if stage.cut == Cut::Keys && stage.slices_left > 0 {
+=======
+        if stage.is_ordered && stage.slices_left > 0 {
+>>>>>>> growth
             // Its slices are the order of the answer, which a second stage could not take up.
             self.commands.push(Command::Fail(Error::internal("an ordered result was halted")));
         }
@@ -79,8 +92,9 @@ impl Planner {
         let mut plans = take(&mut self.plans);
         loop {
             let joins = plans.iter().flat_map(Plan::joins);
-            let marking: BTreeSet<_> =
+            let mut marking: BTreeSet<_> =
                 joins.filter_map(|join| Some(join.marks.as_ref()?.exchange)).collect();
+            plans.iter().for_each(|plan| plan.visit(&mut |node| marking.extend(diverts_to(node))));
             let mut changed = false;
             for index in 0..plans.len() {
                 let (earlier, later) = plans.split_at_mut(index);
@@ -134,6 +148,8 @@ impl Planner {
                     return self.drop_later_rounds(input, number);
                 }
                 filling.input.iter_mut().for_each(|input| self.stop_within(input));
+                let table_read = self.estimates.in_place.table_reads.entry(filling.exchange);
+                table_read.and_modify(|(_, has_sealed)| *has_sealed = is_complete);
                 self.seal(filling.exchange, take(&mut filling.columns))
             }
             Plan::Awaited(Awaited::Marks(exchange), columns) if !marking.contains(exchange) => {
@@ -311,7 +327,7 @@ fn idle_blocks(plan: &Plan) -> Option<(&[pivotwell_protocol::Blocks], &[ColumnId
     }
 }
 
-/// Leaves in the source of the stage `id` just its uncommitted slices.
+/// Leaves in the source of the stage `id` just its uncommitted slices, and what is uncut.
 pub fn subtract(plan: &mut Plan, id: StageId, stage: &Launched) -> Left {
     match plan {
         Plan::Source(source) if source.stage == Some(id) => keep_uncommitted(source, stage),
@@ -359,8 +375,12 @@ fn keep_uncommitted(source: &mut Source, stage: &Launched) -> Left {
             .map(|slice| slice.0);
         match &mut source.origin {
             Origin::Table(scan) => {
-                scan.extents =
-                    rest.flat_map(|it| it.extents.iter().chain(&it.skipped)).cloned().collect();
+                let uncut = stage.cutter.iter().flat_map(|cutter| cutter.uncut());
+                let left = scan.rows.with(rest.flat_map(Portion::covered).chain(uncut).collect());
+                let done = stage.portions.iter().zip(&stage.committed).filter(|slice| *slice.1);
+                let done: u64 = done.map(|(it, _)| it.read.len() + it.skipped.len()).sum();
+                assert_eq!(done + left.len(), scan.rows.len(), "a halt must keep all other rows");
+                scan.rows = left;
                 scan.share *= 1.0 - stage.share_done();
             }
             Origin::Sealed { parts, .. } if stage.cut == Cut::Buckets => {
@@ -374,9 +394,9 @@ fn keep_uncommitted(source: &mut Source, stage: &Launched) -> Left {
     Left::Part
 }
 
-fn uncommitted_buckets(stage: &Launched) -> Vec<Range<u16>> {
+fn uncommitted_buckets(stage: &Launched) -> Vec<BucketRange> {
     let rest = stage.portions.iter().zip(&stage.committed).filter(|slice| !slice.1);
-    let mut ranges: Vec<_> = rest.map(|slice| slice.0.buckets.clone()).collect();
+    let mut ranges: Vec<_> = rest.map(|slice| slice.0.buckets.prefixes.clone()).collect();
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|next, last| {
         let touches = last.end == next.start;
@@ -385,5 +405,5 @@ fn uncommitted_buckets(stage: &Launched) -> Vec<Range<u16>> {
         }
         touches
     });
-    ranges
+    ranges.into_iter().map(|prefixes| BucketRange { prefixes }).collect()
 }

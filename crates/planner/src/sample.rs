@@ -11,20 +11,21 @@
 use std::ops::RangeInclusive;
 
 use pivotwell_protocol::{Bytes, ColumnId, Layout, Sink, Size, StageId};
+use pivotwell_snapshot::Positions;
 
 use crate::checkpoint::{Projection, Trigger};
 use crate::graph::Graph;
 use crate::order::cyclic_core;
 use crate::pipeline::Pipeline;
-use crate::plan::{Columns, Extent, Origin, Plan, Scan, Source};
+use crate::plan::{Columns, Origin, Plan, Scan, Source};
 use crate::planner::Planner;
-use crate::slicing::{Portion, fits_one_order, part_of, rows_of};
+use crate::slicing::Portion;
 use crate::stage::Launched;
+use crate::table_rows::{FIRST_ROWS, TableRows};
 
-const ROWS_AT_A_PLACE: u64 = 16_384;
 const PLACES: usize = 8;
 /// A table of up to this many rows is counted whole.
-const SMALL_TABLE: u64 = PLACES as u64 * ROWS_AT_A_PLACE;
+const SMALL_TABLE: u64 = PLACES as u64 * FIRST_ROWS;
 /// Where no scan is longer than this, a wrong plan costs less than the samples would.
 const WORTH_SAMPLING: u64 = 100_000;
 /// Unless the rows that only the catalog has counted are so wide that they have this size in all.
@@ -40,7 +41,7 @@ const FAR_ROUND: f64 = 8.0;
 impl Planner {
     /// Whether the first samples or the first slices are still out. Nothing else starts until they are back.
     pub(crate) fn is_opening(&self) -> bool {
-        self.running_samples().any(|sample| sample.fragment.runtime_filters().is_empty())
+        self.running_samples().any(|sample| !sample.fragment.is_narrowed())
             || self.first_slices.iter().any(|id| self.stages[id.index()].running)
     }
 
@@ -55,17 +56,16 @@ impl Planner {
     pub(crate) fn is_long_scan(&self, source: &Source) -> bool {
         self.settings.sampling
             && matches!(&source.origin, Origin::Table(scan)
-            if source.stage.is_none() && rows_of(&*scan.extents) as f64 >= self.long_rows(scan))
+            if source.stage.is_none() && scan.rows.len() as f64 >= self.long_rows(scan))
     }
 
     fn long_rows(&self, scan: &Scan) -> f64 {
         if self.chaos.as_ref().is_some_and(|chaos| chaos.samples(scan.id)) {
             return 1.0;
         }
-        let is_far = scan.extents.first().is_some_and(|extent| extent.rows.file.is_far());
         let slots =
             self.costs.slots().clamp(*SLOTS_OF_A_LONG_SCAN.start(), *SLOTS_OF_A_LONG_SCAN.end());
-        LONG_SCAN_ROWS_A_SLOT * slots as f64 * if is_far { FAR_ROUND } else { 1.0 }
+        LONG_SCAN_ROWS_A_SLOT * slots as f64 * if scan.rows.are_far() { FAR_ROUND } else { 1.0 }
     }
 
     /// Whether `source` has to wait for a trial. One is launched once all its filters have come.
@@ -78,7 +78,7 @@ impl Planner {
         if !self.settings.sampling
             || scan.share < 1.0
             || most.is_none_or(|most| most * STORED_OVER_SCANNED < long)
-            || (rows_of(&self.estimates.sift(scan).0) as f64) < long
+            || (self.estimates.sift(scan).len() as f64) < long
         {
             return false;
         }
@@ -98,11 +98,17 @@ impl Planner {
                 }
             });
         }
-        let joins: Vec<_> = self.plans.iter().flat_map(Plan::joins).collect();
+        let mut joins: Vec<_> = self.plans.iter().flat_map(Plan::joins).collect();
+        // A fetch of late columns scans a table whose first scan is sampled anyway.
+        for fetch in joins.extract_if(.., |join| self.estimates.fetched_table(join).is_some()) {
+            scans.retain(|scan| scan.fields.iter().all(|field| field.1 != fetch.keys[0].probe));
+        }
         let keys = joins.iter().flat_map(|join| &join.keys);
         let keys = keys.flat_map(|key| [key.probe, key.build]);
         let join_keys: Columns = keys.map(|column| self.estimates.root(column)).collect();
-        if joins.is_empty() || !self.are_worth_sampling(&scans) {
+        let is_uncounted = scans.iter().any(|scan| !self.estimates.is_counted(scan.table));
+        let has_choices = !joins.is_empty() || is_uncounted && self.may_fetch_late();
+        if !has_choices || !self.are_worth_sampling(&scans) {
             return;
         }
         for scan in scans {
@@ -113,7 +119,7 @@ impl Planner {
             let known = self.estimates.scans[scan.id.0].exact
                 && analyzed
                 && !self.estimates.doubts(scan.table);
-            if !known && !scan.extents.is_empty() {
+            if !known && !scan.rows.is_empty() {
                 self.launch_sample(scan, keys);
             }
         }
@@ -123,23 +129,23 @@ impl Planner {
         // A dictionary hides a column's bytes from the footer, and the catalog may not know its width.
         let bytes = |scan: &Scan| {
             let columns = scan.fields.iter().map(|field| &field.1);
-            let by_width = self.estimates.size(rows_of(&*scan.extents) as f64, columns).bytes;
-            by_width.max(scan.extents.iter().map(|extent| extent.bytes).sum())
+            let by_width = self.estimates.size(scan.rows.len() as f64, columns).bytes;
+            by_width.max(scan.rows.extent().decoded_size)
         };
         let uncounted = scans.iter().filter(|scan| !self.estimates.is_counted(scan.table));
-        scans.iter().any(|scan| rows_of(&*scan.extents) > WORTH_SAMPLING)
+        scans.iter().any(|scan| scan.rows.len() > WORTH_SAMPLING)
             || uncounted.map(bytes).sum::<Bytes>() > BYTES_WORTH_SAMPLING
     }
 
     fn launch_sample(&mut self, scan: Scan, keys: Vec<ColumnId>) {
         // Only the row groups that can hold a match are tried, and they stand for all.
-        let (wanted, _) = self.estimates.sift(&scan);
-        let (all, left) = (rows_of(&*scan.extents) as f64, rows_of(&wanted) as f64);
-        if scan.runtime_filters.is_empty() {
+        let wanted = scan.rows.with(self.estimates.sift(&scan));
+        let (all, left) = (scan.rows.len() as f64, wanted.len() as f64);
+        if scan.runtime_filters.is_empty() && scan.spans.is_empty() {
             let estimates = &mut self.estimates.scans[scan.id.0];
             estimates.selectivity = estimates.selectivity.min(left / all);
         }
-        let portions = places(&wanted).into_iter().map(Portion::of_extents).map(|it| Portion {
+        let portions = places(&wanted).into_iter().map(Portion::of_positions).map(|it| Portion {
             rows: if left == it.rows { all } else { it.rows / left * all },
             ..it
         });
@@ -153,7 +159,7 @@ impl Planner {
             layout: Layout::Discarded,
             sketch: keys,
         });
-        let stage = self.launch(&pipeline, fragment, portions);
+        let stage = self.launch(&pipeline, fragment, portions, None);
         self.samples.push(stage);
     }
 
@@ -172,7 +178,7 @@ impl Planner {
                 .min(0.5 / stage.portions.len() as f64),
             passed => passed as f64 / read,
         };
-        let is_trial = !stage.fragment.runtime_filters().is_empty();
+        let is_trial = stage.fragment.is_narrowed();
         let is_filtered = is_trial || estimates.filtered;
         let share = share_read.min(1.0);
         self.estimates.count_table(table);
@@ -220,11 +226,14 @@ impl Planner {
 }
 
 /// The starts of evenly spaced row groups, a slice each.
-fn places(extents: &[Extent]) -> Vec<Vec<Extent>> {
-    if rows_of(extents) <= SMALL_TABLE && fits_one_order(extents) {
-        return vec![extents.to_vec()];
+fn places(rows: &TableRows) -> Vec<Positions> {
+    if rows.len() <= SMALL_TABLE && rows.fit_one_order() {
+        return vec![rows.positions().clone()];
     }
-    let count = extents.len().div_ceil(4).clamp(PLACES / 2, PLACES).min(extents.len());
-    let chosen = (0..count).map(|place| &extents[(2 * place + 1) * extents.len() / (2 * count)]);
-    chosen.map(|extent| vec![part_of(extent, 0..extent.len().min(ROWS_AT_A_PLACE))]).collect()
+    let groups = rows.extent().row_groups;
+    let count = groups.div_ceil(4).clamp(PLACES / 2, PLACES).min(groups) as u128;
+    let chosen = (0..count).map(|place| (2 * place + 1) * u128::from(rows.len()) / (2 * count));
+    let mut places: Vec<_> = chosen.map(|row| rows.start_of_row_group(row as u64)).collect();
+    places.dedup();
+    places
 }

@@ -1,53 +1,68 @@
 //! Cuts a pipeline's source into slices: enough to keep every slot busy, and none too small to be
 //! worth its messages. The sizes are true ones, so a plan never fixes a width beforehand.
 
+mod cutter;
+mod scan;
 mod shuffle;
+mod sizing;
+mod strays;
+mod stripes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, Blocks, Bytes, FAR_TASKS_A_SLOT, FileRows, Fragment, Layout, Piece, Selection,
-    Size, Slice, WorkerId,
+    ALL_BUCKETS, Blocks, BucketRange, Bytes, Fragment, Layout, Piece, Selection, Size, Slice,
+    Stripe, WorkerId,
 };
+use pivotwell_snapshot::Positions;
 
+pub use self::cutter::{CutLimits, Cutter};
+use self::sizing::Sizing;
 use crate::cost::{self, Costs, LARGEST_TASK, SMALLEST_TASK};
-use crate::estimates::{Estimates, selected_buckets};
+use crate::estimates::Estimates;
 use crate::pipeline::{Cut, Pipeline};
-use crate::plan::{Extent, Origin};
+use crate::plan::Origin;
 use crate::query::Filing;
-use crate::skipping;
 use crate::stage::{Launched, PlannedSlice};
 
 /// Slices for each slot. More even out the end of a stage, but each slice of a shuffle calls on
 /// every worker.
-const SCAN_WAVES: usize = 5;
 const SHUFFLE_WAVES: usize = 3;
 /// The most of its inputs that one task should have to hold.
 const LARGEST_BUCKET_SLICE: Bytes = Bytes::mib(24);
+<<<<<<< main
 const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
 /// A slice of an answer lies whole on its worker, and then on the coordinator.
 const LARGEST_PAGE: Bytes = Bytes::mib(64);
 /// Slices take the coordinator's memory, and a series is one row group of any length. So a query
 /// may be only so many slices ahead of those that it has committed, and more in a large cluster.
+||||||| base
+const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
+/// Slices take the coordinator's memory, and a series is one row group of any length. So a query
+/// may be only so many slices ahead of those that it has committed, and more in a large cluster.
+=======
+/// Slices take the coordinator's memory. So a query may be only so many slices
+/// ahead of those that it has committed, and more in a large cluster.
+>>>>>>> growth
 const SLICES_AHEAD: usize = 131_072;
 const SLICES_AHEAD_A_SLOT: usize = 32;
 /// One that finds so many queries running gets half of that, and one that finds twice as many a third.
 const QUERIES_THAT_HALVE: usize = 4;
 const FEWEST_ALLOWED: usize = 16;
-/// A row group is decoded from its start, so smaller parts of one mostly repeat each other's work.
-const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
-/// Opening so many files takes a while, however few rows they have.
-const EXTENTS_WORTH_A_SLICE: usize = 48;
-/// What the list of one task's files may take of a worker, which decodes it outside any sandbox.
-const LONGEST_ORDER: usize = 1 << 20;
 /// A result slice is held back until it is complete, so these are cut finer.
 const RESULT_WORK_FACTOR: f64 = 4.0;
 /// Small files are slow to write and to scan, so slices that become files are this much larger.
 const FILE_WORK: Range<f64> = 20.0 * SMALLEST_TASK..8.0 * LARGEST_TASK;
 const FILE_WAVES: usize = 2;
-pub const FIRST_ROWS: u64 = 16_384;
+/// A write that would make more files makes them larger, by the square root of the excess, and by so much
+/// at most. That gives about 100 MB for a terabyte, and 500 MB from 30 TB on.
+const FILES_BEFORE_GROWTH: f64 = 2048.0;
+const MOST_FILE_GROWTH: f64 = 24.0;
+/// Files grow only while each slot still writes so many, so that all end together.
+const WAVES_OF_GROWN_FILES: f64 = 8.0;
 pub const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 /// Up to this many workers each get a slice for what they hold, however little that is.
 const MOST_SLICES_FOR_LOCALITY: usize = 16;
@@ -56,12 +71,13 @@ const SHARES: u32 = 4096;
 /// A slice, in the planner's terms.
 #[derive(Clone, Debug)]
 pub struct Portion {
-    pub extents: Vec<Extent>,
+    pub read: Positions,
     /// It covers these too, but no row of them can pass.
-    pub skipped: Vec<Extent>,
+    pub skipped: Positions,
     pub blocks: Vec<Blocks>,
-    pub buckets: Range<u16>,
+    pub buckets: BucketRange,
     pub near: Option<WorkerId>,
+    pub stripe: Option<Stripe>,
     /// Before any filter.
     pub rows: f64,
 }
@@ -73,50 +89,41 @@ pub struct Slicer<'a> {
     pub fragment: &'a Fragment,
     /// Cut into at least this many, however small they get.
     pub at_least: usize,
-    /// But into no more than this many, or than the source has row groups, outputs or memory for.
+    /// But into no more than this many at once, or than the source has outputs or memory for.
     pub at_most: usize,
+    /// Set by chaos, to have even a small scan cut on demand, and a small shuffle inside its buckets.
+    pub forced_limits: Option<CutLimits>,
 }
 
 impl Portion {
-    pub fn of_extents(extents: Vec<Extent>) -> Self {
-        let rows = extents.iter().map(|extent| extent.len() as f64).sum();
-        Self {
-            extents,
-            skipped: Vec::new(),
-            blocks: Vec::new(),
-            buckets: ALL_BUCKETS,
-            near: None,
-            rows,
-        }
+    pub fn of_positions(read: Positions) -> Self {
+        let (rows, (skipped, blocks, near)) = (read.len() as f64, Default::default());
+        Self { read, skipped, blocks, buckets: ALL_BUCKETS, near, stripe: None, rows }
     }
 
-    fn of_blocks(blocks: Vec<Blocks>, buckets: Range<u16>, estimates: &Estimates) -> Self {
+    fn of_blocks(blocks: Vec<Blocks>, buckets: BucketRange, estimates: &Estimates) -> Self {
         let rows = estimates.parts_size(&blocks).rows.0 as f64;
-        Self { extents: Vec::new(), skipped: Vec::new(), blocks, buckets, near: None, rows }
+        Self { blocks, buckets, rows, ..Self::of_positions(Positions::default()) }
+    }
+
+    /// The positions that it reads or skips.
+    pub fn covered(&self) -> impl Iterator<Item = Range<u64>> {
+        self.read.ranges().chain(self.skipped.ranges())
     }
 
     pub fn planned(&self) -> PlannedSlice {
-        let mut ranges: Vec<FileRows> = Vec::new();
-        for Extent { rows: next, .. } in &self.extents {
-            match ranges.last_mut() {
-                Some(last) if last.rows.end == next.rows.start && last.file == next.file => {
-                    last.rows.end = next.rows.end
-                }
-                _ => ranges.push(next.clone()),
-            }
-        }
-        let blocks = self.blocks.iter().cloned().map(Piece::Blocks);
-        let pieces = ranges.into_iter().map(Piece::Rows).chain(blocks).collect();
-        let rows = self.rows - rows_of(&self.skipped) as f64;
+        let pieces = self.blocks.iter().cloned().map(Piece::Blocks).collect();
         PlannedSlice {
             slice: Slice { pieces, buckets: self.buckets.clone() },
+            positions: self.read.clone(),
             near: self.near,
-            rows,
+            rows: self.rows - self.skipped.len() as f64,
         }
     }
 }
 
 impl Slicer<'_> {
+<<<<<<< main
     /// At least one slice, even of an empty source.
     pub fn cut(&self) -> Vec<Portion> {
         let mut portions = match (&self.pipeline.source.origin, self.pipeline.cut) {
@@ -142,7 +149,48 @@ impl Slicer<'_> {
                     hasten_first_rows(&mut portions);
                 }
                 portions
+||||||| base
+    /// At least one slice, even of an empty source.
+    pub fn cut(&self) -> Vec<Portion> {
+        let mut portions = match (&self.pipeline.source.origin, self.pipeline.cut) {
+            (Origin::Table(scan), cut) => {
+                let (wanted, skipped) = self.estimates.sift(scan);
+                let mut portions = match cut {
+                    // The rows of a merge must stay in their order.
+                    _ if cut == Cut::Whole || self.estimates.filing == Some(Filing::OneFile) => {
+                        vec![Portion::of_extents(wanted)]
+                    }
+                    _ => spread(
+                        self.by_rows(&wanted)
+                            .into_iter()
+                            .flat_map(in_short_orders)
+                            .map(Portion::of_extents)
+                            .collect(),
+                    ),
+                };
+                skipping::deal(&mut portions, skipped);
+                let awaited = match self.fragment.sink.layout {
+                    Layout::Result => self.estimates.filing.is_none(),
+                    _ => self.costs.adaptive && !self.estimates.is_counted(scan.table),
+                };
+                if awaited {
+                    hasten_first_rows(&mut portions);
+                }
+                portions
+=======
+    /// At least one slice, even of an empty source. Of a long scan, also what cuts the others.
+    pub fn cut(&self) -> (Vec<Portion>, Option<Cutter>) {
+        let parts = match &self.pipeline.source.origin {
+            Origin::Table(scan) => return self.cut_scan(scan),
+            Origin::Sealed { parts, .. } => parts,
+        };
+        let mut portions = match self.pipeline.cut {
+            Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
+            Cut::Anywhere => {
+                self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
+>>>>>>> growth
             }
+<<<<<<< main
             (Origin::Sealed { parts, .. }, cut) => match cut {
                 Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
                 Cut::Anywhere | Cut::Rows => {
@@ -152,29 +200,64 @@ impl Slicer<'_> {
                 Cut::HotBuckets => self.within_buckets(parts),
                 Cut::Keys => self.by_keys(parts),
             },
+||||||| base
+            (Origin::Sealed { parts, .. }, cut) => match cut {
+                Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
+                Cut::Anywhere => {
+                    self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
+                }
+                Cut::Buckets => self.by_buckets(parts),
+                Cut::HotBuckets => self.within_buckets(parts),
+                Cut::Keys => self.by_keys(parts),
+            },
+=======
+            Cut::Buckets => self.by_buckets(parts),
+            Cut::HotBuckets => self.within_buckets(parts),
+            Cut::Keys => self.by_keys(parts),
+>>>>>>> growth
         };
         if portions.is_empty() {
-            portions.push(Portion::of_extents(Vec::new()));
+            portions.push(Portion::of_positions(Positions::default()));
         }
-        portions
+        (portions, None)
+    }
+
+    /// The pipeline's work, with the writing of its output.
+    fn work(&self) -> f64 {
+        let Pipeline { input_rows, work, flow, .. } = self.pipeline;
+        let writing = cost::write(*flow, self.estimates.width(&self.fragment.sink.columns));
+        input_rows * (work + self.output_factor() * writing)
+    }
+
+    fn output_factor(&self) -> f64 {
+        if self.fragment.sink.layout == Layout::Result { RESULT_WORK_FACTOR } else { 1.0 }
+    }
+
+    /// Set if the slices become files.
+    fn filing(&self) -> Option<Filing> {
+        self.estimates.filing.filter(|_| self.fragment.sink.layout == Layout::Result)
+    }
+
+    /// By what factor the slices are larger than usual. Every coordinator keeps a record of each file.
+    fn file_growth(&self) -> f64 {
+        let files = self.filing().map_or(0.0, |_| self.work() / FILE_WORK.end);
+        let even = files / (WAVES_OF_GROWN_FILES * self.costs.slots() as f64);
+        (files / FILES_BEFORE_GROWTH).sqrt().min(even).clamp(1.0, MOST_FILE_GROWTH)
     }
 
     /// How many slices the pipeline's work, and `extra` besides, is worth.
     fn count(&self, extra: f64, waves: usize) -> usize {
-        let Pipeline { input_rows, work, flow, .. } = self.pipeline;
-        let sink = &self.fragment.sink;
-        let factor = if sink.layout == Layout::Result { RESULT_WORK_FACTOR } else { 1.0 };
-        let work = extra
-            + input_rows
-                * (work + factor * cost::write(*flow, self.estimates.width(&sink.columns)));
+        let (work, factor) = (extra + self.work(), self.output_factor());
         // An estimate of fan-out may be far off, so it can only add so many until it was counted.
         let slots = self.costs.slots();
         let counted = factor * self.pipeline.source.fan_out.unwrap_or(0.0) / LARGEST_TASK;
         let guessed = (counted as usize).min(MOST_SLICES_FOR_FAN_OUT).max(slots * 8);
-        let certain = extra + cost::scan(*input_rows, 100.0);
-        let (task, waves) = match self.estimates.filing.filter(|_| sink.layout == Layout::Result) {
+        let certain = extra + cost::scan(self.pipeline.input_rows, 100.0);
+        let (task, waves) = match self.filing() {
             Some(Filing::OneFile) => return 1,
-            Some(Filing::AFileASlice) => (FILE_WORK, FILE_WAVES),
+            Some(Filing::AFileASlice | Filing::Stored) => {
+                (FILE_WORK.start..FILE_WORK.end * self.file_growth(), FILE_WAVES)
+            }
             None => (SMALLEST_TASK..LARGEST_TASK, waves),
         };
         let long = (work / task.end).min((certain / task.end).max(guessed as f64));
@@ -194,6 +277,7 @@ impl Slicer<'_> {
         (bytes / LARGEST_PAGE.0 as f64) as usize
     }
 
+<<<<<<< main
     fn by_rows(&self, extents: &[Extent]) -> Vec<Vec<Extent>> {
         let rows = rows_of(extents) as f64;
         let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.estimates);
@@ -234,9 +318,52 @@ impl Slicer<'_> {
         packed.into_iter().map(extents).collect()
     }
 
+||||||| base
+    fn by_rows(&self, extents: &[Extent]) -> Vec<Vec<Extent>> {
+        let rows = rows_of(extents) as f64;
+        let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.estimates);
+        let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
+        // Far slices that are all sent at once wait for the store once, and together.
+        let is_far = extents.first().is_some_and(|extent| extent.rows.file.is_far());
+        let waves = if is_far { FAR_TASKS_A_SLOT } else { SCAN_WAVES };
+        let by_files = (extents.len() / EXTENTS_WORTH_A_SLICE).min(self.costs.slots() * waves);
+        let at_most = self.at_most.max(extents.len());
+        let mut count = Self { at_most, ..*self }.count(-saved, waves).max(by_files);
+        if self.pipeline.work < cost::scan(8.0, 50.0) {
+            let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
+            count = count.min(extents.len().max(parts).max(self.at_least));
+        }
+        count = count.max((bytes.0 / LARGEST_SCAN_SLICE.0) as usize);
+        let target = (rows / count.clamp(1, at_most.max(1)) as f64).max(1.0);
+        let units = extents.iter().flat_map(|extent| {
+            let parts = (extent.len() as f64 / target).round().max(1.0) as u64;
+            divide(0..extent.len(), parts).map(move |part| part_of(extent, part))
+        });
+        // A slice of stored files takes only those that the same worker is to read.
+        let holder = |unit: &Extent, choice: usize| {
+            let stored = unit.rows.file.stored.as_ref().filter(|_| count > 1)?;
+            Some(stored.holders.get(choice)?.disk)
+        };
+        let mut homes = BTreeMap::<_, Vec<_>>::new();
+        for (position, unit) in units.enumerate() {
+            homes.entry(holder(&unit, 0)).or_default().push((unit.len() as f64, (position, unit)));
+        }
+        // Those that share their second holder go together, so that it can take the slice over.
+        let packed = homes.into_values().flat_map(|mut units| {
+            units.sort_by_key(|(_, (_, unit))| holder(unit, 1));
+            pack(units.into_iter(), target)
+        });
+        let mut packed: Vec<_> = packed.collect();
+        packed.sort_by_key(|units| units[0].0);
+        let extents = |units: Vec<(usize, Extent)>| units.into_iter().map(|it| it.1).collect();
+        packed.into_iter().map(extents).collect()
+    }
+
+=======
+>>>>>>> growth
     /// Slices that each read the outputs of one worker, unless far more workers hold them than there
     /// should be slices.
-    fn where_they_lie(&self, parts: &[Blocks], buckets: Range<u16>, count: usize) -> Vec<Portion> {
+    fn where_they_lie(&self, parts: &[Blocks], buckets: BucketRange, count: usize) -> Vec<Portion> {
         let target = (weight(self.estimates.parts_size(parts)) / count as f64).max(1.0);
         let held = by_holder(self.estimates, parts, target);
         let of_blocks = |blocks| Portion::of_blocks(blocks, buckets.clone(), self.estimates);
@@ -256,31 +383,38 @@ impl Slicer<'_> {
     }
 
     fn by_keys(&self, parts: &[Blocks]) -> Vec<Portion> {
-        let size = self.estimates.parts_size(parts);
-        let count =
-            self.count(0.0, SHUFFLE_WAVES).max((size.bytes.0 / LARGEST_BUCKET_SLICE.0) as usize);
-        let mut samples: Vec<_> =
-            parts.iter().flat_map(|part| &self.estimates.exchange(part.exchange).samples).collect();
-        samples.sort_by(|a, b| a.0.cmp(&b.0));
-        let rows = size.rows.0 as f64 / count as f64;
-        let runs = pack(samples.into_iter().map(|(key, weight)| (*weight, key)), rows.max(1.0));
-        let mut bounds: Vec<_> = runs.iter().skip(1).map(|run| Some(run[0].clone())).collect();
-        bounds.dedup();
-        let starts = [None].into_iter().chain(bounds.clone());
-        starts
-            .zip(bounds.into_iter().chain([None]))
-            .map(|(from, to)| {
-                let selection = Selection::Keys { from, to };
-                let blocks = parts
-                    .iter()
-                    .map(|part| Blocks { selection: selection.clone(), ..part.clone() });
-                Portion {
-                    rows,
-                    ..Portion::of_blocks(blocks.collect(), ALL_BUCKETS, self.estimates)
-                }
-            })
-            .collect()
+        let of_blocks = |blocks| Portion::of_blocks(blocks, ALL_BUCKETS, self.estimates);
+        // The ranges of a divided window have been cut already.
+        if let [Blocks { selection: Selection::Keys { .. }, .. }, ..] = parts {
+            return parts.iter().map(|range| of_blocks(vec![range.clone()])).collect();
+        }
+        let ranges = key_ranges(self.estimates, parts, self.count(0.0, SHUFFLE_WAVES));
+        let rows = self.estimates.parts_size(parts).rows.0 as f64 / ranges.len() as f64;
+        let portion = |selection: Selection| {
+            let blocks =
+                parts.iter().map(|it| Blocks { selection: selection.clone(), ..it.clone() });
+            Portion { rows, ..of_blocks(blocks.collect()) }
+        };
+        ranges.into_iter().map(portion).collect()
     }
+}
+
+/// About `count` even ranges that cover the sorted `parts`, or more if those would be too large to hold.
+pub fn key_ranges(estimates: &Estimates, parts: &[Blocks], count: usize) -> Vec<Selection> {
+    let size = estimates.parts_size(parts);
+    let count = count.max((size.bytes.0 / LARGEST_BUCKET_SLICE.0) as usize);
+    let mut samples: Vec<_> =
+        parts.iter().flat_map(|part| &estimates.exchange(part.exchange).samples).collect();
+    samples.sort_by(|a, b| a.0.cmp(&b.0));
+    let rows = size.rows.0 as f64 / count as f64;
+    let runs = pack(samples.into_iter().map(|(key, weight)| (*weight, key)), rows.max(1.0));
+    let mut bounds: Vec<_> = runs.iter().skip(1).map(|run| Some(run[0].clone())).collect();
+    bounds.dedup();
+    let starts = [None].into_iter().chain(bounds.clone());
+    starts
+        .zip(bounds.into_iter().chain([None]))
+        .map(|(from, to)| Selection::Keys { from, to })
+        .collect()
 }
 
 /// How many slices a query's next stage may have: half of the room that its `stages` have left.
@@ -289,7 +423,7 @@ pub fn room_for_slices(stages: &[Launched], costs: &Costs) -> usize {
     let share =
         (SLICES_AHEAD + SLICES_AHEAD_A_SLOT * costs.slots()) * QUERIES_THAT_HALVE / crowding;
     let (earned, taken) = stages.iter().fold((0, 0), |sums, stage| {
-        (sums.0 + stage.slices_committed(), sums.1 + stage.slices_left)
+        (sums.0 + stage.slices_committed(), sums.1 + stage.slices_underway())
     });
     ((share + earned).saturating_sub(taken).min(share) / 2).max(FEWEST_ALLOWED)
 }
@@ -326,7 +460,8 @@ fn split(estimates: &Estimates, blocks: Blocks, size: Size, ways: u64) -> Vec<Bl
     if ways == 1 {
         return vec![blocks];
     }
-    let buckets = selected_buckets(&blocks.selection);
+    let own = blocks.selection.buckets();
+    let buckets = own.touched();
     let hot = estimates.hot_buckets(std::slice::from_ref(&blocks));
     let even =
         buckets.len() as u64 >= ways && hot.values().all(|hot| hot.rows.0 * ways <= size.rows.0);
@@ -334,7 +469,7 @@ fn split(estimates: &Estimates, blocks: Blocks, size: Size, ways: u64) -> Vec<Bl
     let by_shares = |all: Range<u32>| {
         let parts = divide(all.start.into()..all.end.into(), ways);
         parts.map(|part| Selection::Shares {
-            buckets: buckets.clone(),
+            buckets: own.clone(),
             shares: part.start as u32..part.end as u32,
             of: SHARES,
         })
@@ -342,68 +477,12 @@ fn split(estimates: &Estimates, blocks: Blocks, size: Size, ways: u64) -> Vec<Bl
     let selections: Vec<_> = match &blocks.selection {
         Selection::Shares { shares, .. } => by_shares(shares.clone()).collect(),
         _ if even || is_partial => divide(buckets.start.into()..buckets.end.into(), ways)
-            .map(|part| Selection::Buckets(part.start as u16..part.end as u16))
+            .filter_map(|part| own.overlap(&(part.start as u16..part.end as u16).into()))
+            .map(Selection::Buckets)
             .collect(),
         _ => by_shares(0..SHARES).collect(),
     };
     selections.into_iter().map(|selection| Blocks { selection, ..blocks.clone() }).collect()
-}
-
-/// About what each extent adds to an order that names them all.
-fn order_bytes(extents: &[Extent]) -> impl Iterator<Item = usize> {
-    const OF_A_PIECE: usize = 256;
-    extents.iter().enumerate().map(|(at, extent)| {
-        let FileRows { file, rows } = &extent.rows;
-        let before = at.checked_sub(1).map(|before| &extents[before].rows);
-        if before.is_some_and(|it| it.rows.end == rows.start && Arc::ptr_eq(&it.file, file)) {
-            return 0;
-        }
-        let constants =
-            file.constants.iter().map(|it| it.0.len() + it.1.as_ref().map_or(0, String::len));
-        OF_A_PIECE + file.location.len() + file.deleted.len() + constants.sum::<usize>()
-    })
-}
-
-pub fn fits_one_order(extents: &[Extent]) -> bool {
-    order_bytes(extents).sum::<usize>() <= LONGEST_ORDER
-}
-
-/// Divides `extents` wherever the list of their files would grow too long for one task.
-pub fn in_short_orders(extents: Vec<Extent>) -> Vec<Vec<Extent>> {
-    let weights: Vec<_> = order_bytes(&extents).map(|bytes| bytes as f64).collect();
-    pack(weights.into_iter().zip(extents), LONGEST_ORDER as f64)
-}
-
-pub fn rows_of<'a>(extents: impl IntoIterator<Item = &'a Extent>) -> u64 {
-    extents.into_iter().map(Extent::len).sum()
-}
-
-/// Cuts a small slice off the front of a long scan, for a client to begin with, or for the planner
-/// to learn the size of the table from.
-fn hasten_first_rows(portions: &mut Vec<Portion>) {
-    let [first, _, ..] = &mut portions[..] else { return };
-    if rows_of(&first.extents) < 4 * FIRST_ROWS {
-        return;
-    }
-    let whole = first.extents.remove(0);
-    let end = whole.len().min(FIRST_ROWS);
-    first.extents.splice(..0, (end < whole.len()).then(|| part_of(&whole, end..whole.len())));
-    first.rows -= end as f64;
-    portions.insert(0, Portion::of_extents(vec![part_of(&whole, 0..end)]));
-}
-
-/// Rows `part` of an extent, counted from its start.
-pub fn part_of(extent: &Extent, part: Range<u64>) -> Extent {
-    let start = extent.rows.rows.start;
-    let bytes = Bytes(extent.bytes.0 / extent.len().max(1) * (part.end - part.start));
-    Extent {
-        rows: FileRows {
-            file: extent.rows.file.clone(),
-            rows: start + part.start..start + part.end,
-        },
-        bytes,
-        ..extent.clone()
-    }
 }
 
 /// Up to `ways` ranges of about the same length that cover `range`.

@@ -1,18 +1,23 @@
 //! Each test states what the catalog says and what is true, and names the pivot that must follow.
 
+mod at_size;
+mod file_sizes;
 mod profiles;
 
 mod wide;
+mod widths;
 
 use std::sync::Arc;
 
 use pivotwell_protocol::{
     Adaptation, Aggregate, Bytes, ColumnId, Counts, ExprId, Finished, JoinCounts, JoinOrder,
-    JoinStrategy, Layout, Output, Piece, PivotKind, Rows, Settings, Size, Sketch, Source, Span,
-    Strategy, TableId, WorkerId, Zone, ZoneKey,
+    JoinStrategy, Layout, Output, PivotKind, Rows, Settings, Size, Sketch, Source, Span, Strategy,
+    TableId, WorkerId, Zone, ZoneKey,
 };
 
-use crate::query::{Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table};
+use crate::query::{
+    Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table, TableSnapshot,
+};
 use crate::{Capacity, Command, Planner, Stage, Versions};
 
 const CLUSTER: Capacity =
@@ -23,6 +28,12 @@ const ROW_BYTES: u64 = 16;
 /// A table's name, its rows in the catalog, and its true rows.
 pub type Declared = (&'static str, u64, u64);
 
+fn file_of(rows: u64) -> ListedFile {
+    let groups = (0..rows).step_by(ROW_GROUP as usize).map(|start| (rows - start).min(ROW_GROUP));
+    let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
+    ListedFile { file: Arc::default(), row_groups, zones: Arc::default() }
+}
+
 /// Joins the first table to each of the others, in the order given, on their unique keys.
 fn star(tables: &[Declared]) -> Query {
     let (mut columns, mut listed) = (Vec::new(), Vec::new());
@@ -31,6 +42,7 @@ fn star(tables: &[Declared]) -> Query {
         ColumnId(columns.len() as u32 - 1)
     };
     let mut scan = |(name, catalog, truth): Declared, fields: &[ColumnId]| {
+<<<<<<< main
         let groups =
             (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
         let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
@@ -41,6 +53,16 @@ fn star(tables: &[Declared]) -> Query {
             files,
             sorted_by: None,
         });
+||||||| base
+        let groups =
+            (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
+        let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
+        let files = vec![ListedFile { file: Arc::default(), row_groups, zones: Arc::default() }];
+        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
+=======
+        let files = TableSnapshot::of_listing(&[file_of(truth)]);
+        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
+>>>>>>> growth
         let (table, fields) =
             (TableId(listed.len() as u32 - 1), fields.iter().copied().enumerate().collect());
         Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 }
@@ -105,7 +127,7 @@ impl Story {
         for command in commands {
             match command {
                 Command::Record(pivot) => self.pivots.push(pivot),
-                Command::Launch(Stage { relay: Some(_), .. }) => {}
+                Command::Launch(Stage { is_relay: true, .. }) => {}
                 Command::Launch(stage) => {
                     assert_eq!(
                         stage.version.index(),
@@ -115,6 +137,12 @@ impl Story {
                     self.pending
                         .extend((0..stage.slices.len()).map(|slice| (self.stages.len(), slice)));
                     self.stages.push(stage);
+                }
+                Command::Extend { stage, slices, .. } => {
+                    let all = &mut self.stages[stage.index()].slices;
+                    let added = all.len()..all.len() + slices.len();
+                    self.pending.extend(added.map(|slice| (stage.index(), slice)));
+                    all.extend(slices);
                 }
                 Command::Stop(stage) => self.pending.retain(|pending| pending.0 != stage.index()),
                 Command::Fail(error) => panic!("{error}"),
@@ -179,7 +207,7 @@ impl Story {
             .filter(|stage| matches!(stage.fragment.sink.layout, Layout::Hashed(_)));
         let scans = hashed.filter_map(|stage| match &stage.fragment.source {
             Source::Scan(scan) => Some(self.names[scan.table.index()]),
-            Source::Exchange { .. } => None,
+            Source::Exchange { .. } | Source::Lookup(_) => None,
         });
         scans.collect()
     }
@@ -242,7 +270,9 @@ fn a29_only_a_limit_that_could_be_reached_is_unrepeatable() {
     let repeats = |skip, fetch, nominal_rows| {
         let tables = [("scans", 1, 1_000_000)];
         let mut query = star(&tables);
-        Arc::make_mut(&mut query.tables[0].files[0].file).nominal_rows = nominal_rows;
+        let mut listed = file_of(tables[0].2);
+        Arc::make_mut(&mut listed.file).nominal_rows = nominal_rows;
+        query.tables[0].files = TableSnapshot::of_listing(&[listed]);
         query.root = Relation::Limit { input: Box::new(query.root), skip, fetch: Some(fetch) };
         Story::of(query, &tables, blind()).finish().stages.iter().all(|stage| stage.repeatable)
     };
@@ -429,14 +459,18 @@ fn keys_that_are_too_many_to_send_still_rule_out_row_groups() {
     let (mut query, key) = (star(&tables), ZoneKey(1));
     let zone =
         |group: u128| Zone(vec![(key, Span { least: group << 30, most: (group << 30) + 9 })]);
-    query.tables[0].files[0].zones = (0..1000).map(zone).collect();
+    let listed = ListedFile { zones: (0..1000).map(zone).collect(), ..file_of(tables[0].2) };
+    query.tables[0].files = TableSnapshot::of_listing(&[listed]);
     query.columns[0].zone = Some(key);
     let mut story = Story::of(query, &tables, Settings::default());
     story.keys_lie_in = Some(Span { least: 0, most: (500 << 30) - 1 });
     let story = story.finish();
     let scan = story.planner.stages.iter().rfind(|stage| stage.scan.is_some()).unwrap();
     assert!(scan.fragment.runtime_filters().is_empty());
-    assert_eq!(scan.portions.iter().map(|portion| portion.extents.len()).sum::<usize>(), 500);
+    assert_eq!(
+        scan.portions.iter().map(|portion| portion.read.len()).sum::<u64>(),
+        500 * ROW_GROUP
+    );
 }
 
 /// Of one key, among a thousand row groups.
@@ -444,7 +478,8 @@ fn lookup() -> Story {
     let tables = [("scans", 100_000_000, 100_000_000), ("depots", 1000, 1000)];
     let (mut query, key) = (star(&tables), ZoneKey(1));
     let zone = |group: u128| Zone(vec![(key, Span { least: 10 * group, most: 10 * group + 9 })]);
-    query.tables[0].files[0].zones = (0..1000).map(zone).collect();
+    let listed = ListedFile { zones: (0..1000).map(zone).collect(), ..file_of(tables[0].2) };
+    query.tables[0].files = TableSnapshot::of_listing(&[listed]);
     query.columns[0].zone = Some(key);
     let confines = Some((ColumnId(0), Span { least: 4711, most: 4711 }));
     query.exprs.push(Expr { confines, ..Expr::default() });
@@ -454,6 +489,7 @@ fn lookup() -> Story {
     Story::of(query, &tables, Settings { adaptive: false, ..Settings::default() })
 }
 
+<<<<<<< main
 /// A known issue. Slices are cut on the scheduler's thread, which all queries share.
 #[test]
 #[should_panic(expected = "it has dealt out 999 row groups")]
@@ -468,6 +504,17 @@ fn a_lookup_in_an_ordered_table_is_one_slice() {
     let story = lookup();
     let [only] = &story.stages[0].slices[..] else { panic!("it was cut into several") };
     let [Piece::Rows(read)] = &only.slice.pieces[..] else { panic!("it reads other row groups") };
+||||||| base
+    let story = Story::of(query, &tables, Settings { adaptive: false, ..Settings::default() });
+    let [only] = &story.stages[0].slices[..] else { panic!("it was cut into several") };
+    let [Piece::Rows(read)] = &only.slice.pieces[..] else { panic!("it reads other row groups") };
+=======
+    let story = Story::of(query, &tables, Settings { adaptive: false, ..Settings::default() });
+    assert_eq!((story.stages[0].slices.len(), story.stages[0].uncut()), (1, 0));
+    let (scan, only) = (story.stages[0].scan.as_ref().unwrap(), &story.stages[0].slices[0]);
+    let files: Vec<_> = scan.files(only.positions.ranges()).collect();
+    let [read] = &files[..] else { panic!("it reads other row groups") };
+>>>>>>> growth
     assert_eq!(read.rows, 471 * ROW_GROUP..472 * ROW_GROUP);
     assert_eq!(story.planner.stages[0].input_rows, 1e8);
 }

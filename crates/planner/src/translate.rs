@@ -3,13 +3,14 @@
 mod projections;
 
 use pivotwell_protocol::{
-    Aggregate, ColumnId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout, Operator, Side,
-    SortKey, Strategy, TableId, Value,
+    Aggregate, ColumnId, ExprId, JoinId, JoinKey, JoinKind, Layout, Operator, Side, SortKey,
+    Strategy, TableId, Value,
 };
 
 use crate::estimates::Estimates;
-use crate::plan::{Awaited, Columns, Extent, History, Join, Origin, Plan, Recursive, Role, Scan};
+use crate::plan::{Awaited, Columns, History, Join, Origin, Plan, Recursive, Role, Scan};
 use crate::query::{JoinType, Relation};
+use crate::table_rows::TableRows;
 
 /// The least share of an outer join's rows that is taken to have found no match.
 const UNMATCHED: f64 = 0.3;
@@ -19,6 +20,8 @@ pub struct Translator<'a> {
     pub next_join: &'a mut JoinId,
     /// The columns that an outer join fills with NULL.
     pub padded: Columns,
+    /// A step has been met whose result depends on the order in which rows happen to come.
+    pub is_order_seen: bool,
 }
 
 impl Translator<'_> {
@@ -79,11 +82,23 @@ impl Translator<'_> {
                 for (&output, &key) in aggregate.group().iter().zip(&aggregate.keys) {
                     self.estimates.derive(output, key);
                 }
+                self.is_order_seen |=
+                    aggregate.calls.iter().any(|it| self.estimates.expr(it.call).volatile);
                 aggregated(self.plan(*input), aggregate)
             }
+<<<<<<< main
             Relation::Window { input, window, by_round } => {
                 let id = window.calls.first().map(|call| call.0);
                 self.estimates.windows_by_round.extend(id.zip(by_round));
+||||||| base
+            Relation::Window { input, window } => {
+=======
+            Relation::Window { input, mut window } => {
+                // Users count on the order that a window over all rows leaves. Only the result keeps that of ranges.
+                window.division.take_if(|_| self.is_order_seen && window.partition.is_empty());
+                self.is_order_seen |= window.division.is_none()
+                    && window.calls.iter().any(|call| self.estimates.expr(call.1).volatile);
+>>>>>>> growth
                 let mut input = self.plan(*input);
                 if let Some(top_n) = &window.top_n {
                     input = input.apply(Operator::TopN(top_n.clone()));
@@ -139,17 +154,6 @@ impl Translator<'_> {
         filters: Vec<ExprId>,
         selectivity: f64,
     ) -> Plan {
-        let mut extents = Vec::new();
-        for listed in &self.estimates.tables[table.index()].files {
-            let mut start = 0;
-            let groups = listed.row_groups.iter().enumerate();
-            for (row_group, &(rows, bytes)) in groups.filter(|(_, group)| group.0.0 > 0) {
-                let rows = start..start + rows.0;
-                start = rows.end;
-                let rows = FileRows { file: listed.file.clone(), rows };
-                extents.push(Extent { rows, bytes, zones: listed.zones.clone(), row_group });
-            }
-        }
         Plan::source(Origin::Table(Scan {
             id: self.estimates.add_scan(table, &fields, !filters.is_empty(), selectivity),
             table,
@@ -158,7 +162,7 @@ impl Translator<'_> {
             runtime_filters: Vec::new(),
             spans: Default::default(),
             is_copied: false,
-            extents: extents.into(),
+            rows: TableRows::all(&self.estimates.tables[table.index()].files),
             share: 1.0,
         }))
     }
@@ -214,6 +218,7 @@ impl Translator<'_> {
             }
             input @ Relation::Limit { .. } => self.plan(input).apply(limit),
             input => {
+                self.is_order_seen = true;
                 let mut plan = self.plan(input);
                 let number = order_rounds(&mut plan);
                 let plan = plan.apply(Operator::Limit { skip: 0, fetch: most });

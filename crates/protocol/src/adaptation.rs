@@ -40,16 +40,22 @@ pub enum PivotKind {
     Resize,
     Spill,
     Prune,
+    ChangeAlgorithm,
+    InPlaceToShuffle,
+    ShuffleToInPlace,
 }
 
 /// How the two sides of a join meet.
 #[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, Serialize, Deserialize)]
 #[display(rename_all = "snake_case")]
+#[from_str(rename_all = "snake_case")]
 pub enum Strategy {
     /// Every worker holds the whole build side, and the probe side stays where it is.
     Broadcast,
     /// Both sides are partitioned by key, and each task joins a range of buckets.
     Shuffle,
+    /// Neither side is moved. Each task reads the parts of the build table that can hold its keys.
+    InPlace,
 }
 
 /// A query's running totals, as `system.queries` shows them.

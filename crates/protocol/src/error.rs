@@ -45,6 +45,7 @@ impl Error {
         Self::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
     }
 
+<<<<<<< main
     /// Whether what has failed may have taken effect all the same.
     pub fn is_in_doubt(&self) -> bool {
         self.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN
@@ -66,6 +67,15 @@ impl Error {
         Self::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
             .with_detail(format!("The cause: {self}."))
             .with_hint("Look for the changes before you make them again.")
+||||||| base
+=======
+    pub fn crashed() -> Self {
+        Self::new(SqlState::INTERNAL_ERROR, "the coordinator crashed")
+            .with_detail(
+                "This statement may have been the cause, so it is not run again by itself.",
+            )
+            .with_hint("This is a bug in Pivotwell. Please report it with the coordinator's log.")
+>>>>>>> growth
     }
 
     /// Whether the catalog's database could not be reached, so that trying again may help.
@@ -116,10 +126,12 @@ pub struct SqlState([u8; 5]);
 impl SqlState {
     /// Of a notice.
     pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
+    pub const WARNING: Self = Self(*b"01000");
     pub const CONNECTION_FAILURE: Self = Self(*b"08006");
     pub const TRANSACTION_RESOLUTION_UNKNOWN: Self = Self(*b"08007");
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
+    pub const INVALID_GRANT_OPERATION: Self = Self(*b"0LP01");
     pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
     pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self(*b"22001");
@@ -147,6 +159,7 @@ impl SqlState {
     pub const INVALID_TABLESAMPLE_REPEAT: Self = Self(*b"2202G");
     pub const INVALID_TABLESAMPLE_ARGUMENT: Self = Self(*b"2202H");
     pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
+    pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
     pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
     pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
     pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
@@ -161,12 +174,18 @@ impl SqlState {
     pub const INVALID_CURSOR_NAME: Self = Self(*b"34000");
     pub const INVALID_SAVEPOINT: Self = Self(*b"3B001");
     pub const INVALID_CATALOG_NAME: Self = Self(*b"3D000");
+    pub const INVALID_SCHEMA_NAME: Self = Self(*b"3F000");
     pub const TRANSACTION_ROLLBACK: Self = Self(*b"40000");
     pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
     pub const SYNTAX_OR_ACCESS_RULE: Self = Self(*b"42000");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
     pub const SYNTAX_ERROR: Self = Self(*b"42601");
+<<<<<<< main
     pub const NAME_TOO_LONG: Self = Self(*b"42622");
+||||||| base
+=======
+    pub const INVALID_NAME: Self = Self(*b"42602");
+>>>>>>> growth
     pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
     pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
     pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
@@ -186,7 +205,9 @@ impl SqlState {
     pub const WINDOWING_ERROR: Self = Self(*b"42P20");
     pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
     pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
+    pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
     pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
     pub const INSUFFICIENT_RESOURCES: Self = Self(*b"53000");
     pub const DISK_FULL: Self = Self(*b"53100");

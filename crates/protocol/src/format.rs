@@ -20,6 +20,9 @@ impl Default for Format {
 }
 
 /// PostgreSQL's options of the same names, and what was learned when the table was made.
+///
+/// The catalog reads an older record as if it went on with zeros. So a new field goes last, and zero must mean
+/// what held before it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Csv {
     pub header: bool,
@@ -34,13 +37,35 @@ pub struct Csv {
     pub is_inferred: bool,
     /// Whether quotes must enclose a whole field. To `COPY` they may stand anywhere, as in PostgreSQL.
     pub quotes_whole_fields: bool,
+    /// The standard name of the text's encoding, or nothing for UTF-8.
+    pub encoding: String,
+    /// `FORMAT text`: a backslash escapes, and nothing is quoted.
+    pub is_text_format: bool,
+    /// `HEADER MATCH`: the header must name the columns in their order.
+    pub header_must_match: bool,
+    /// Whether `01/02/2026` is in February.
+    pub day_first: bool,
+    /// The time zone of an instant that is written without one, or nothing for UTC.
+    pub time_zone: String,
 }
 
 impl Default for Csv {
     fn default() -> Self {
-        let (header, null, names, is_inferred, quotes_whole_fields) = Default::default();
-        let (delimiter, quote, escape) = (b',', b'"', b'"');
-        Self { header, delimiter, quote, escape, null, names, is_inferred, quotes_whole_fields }
+        Self {
+            header: false,
+            delimiter: b',',
+            quote: b'"',
+            escape: b'"',
+            null: String::new(),
+            names: Vec::new(),
+            is_inferred: false,
+            quotes_whole_fields: false,
+            encoding: String::new(),
+            is_text_format: false,
+            header_must_match: false,
+            day_first: false,
+            time_zone: String::new(),
+        }
     }
 }
 

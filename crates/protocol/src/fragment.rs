@@ -12,7 +12,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, JoinId, Size, Strategy, TableId};
+use crate::{
+    Blocks, BroadcastId, ColumnId, Division, ExchangeId, ExprId, FieldId, JoinId, Phase, Size,
+    Strategy, TableId,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fragment {
@@ -30,6 +33,23 @@ impl Fragment {
         })
     }
 
+    /// What it writes besides its sink, in the order of the steps: marks, and diverted rows.
+    pub fn side_sinks(&self) -> impl Iterator<Item = Sink> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Join(join) => join.marks.as_ref().map(Marks::sink),
+            Step::Apply(Operator::Divert(diversion)) => Some(diversion.sink.clone()),
+            Step::Apply(_) => None,
+        })
+    }
+
+    /// The column of its table by which a task must be told its [own keys](crate::Task::own_keys).
+    pub fn own_keys_field(&self) -> Option<FieldId> {
+        self.steps.iter().find_map(|step| match step {
+            Step::Apply(Operator::Divert(diversion)) => diversion.field,
+            _ => None,
+        })
+    }
+
     /// The run in which workers may take `join` out of its turn.
     pub fn multiway_of(&self, join: JoinId) -> Option<&Multiway> {
         self.multiways.iter().find(|it| {
@@ -38,23 +58,53 @@ impl Fragment {
         })
     }
 
+    pub fn lookup(&self) -> Option<&crate::Lookup> {
+        match &self.source {
+            Source::Lookup(lookup) => Some(lookup),
+            Source::Scan(_) | Source::Exchange { .. } => None,
+        }
+    }
+
     pub fn runtime_filters(&self) -> &[RuntimeFilter] {
         match &self.source {
             Source::Scan(scan) => &scan.runtime_filters,
-            Source::Exchange { .. } => &[],
+            Source::Exchange { .. } | Source::Lookup(_) => &[],
         }
+    }
+
+    /// Whether its source is a scan that has runtime filters or key ranges.
+    pub fn is_narrowed(&self) -> bool {
+        matches!(&self.source, Source::Scan(scan)
+            if !scan.runtime_filters.is_empty() || !scan.key_ranges.is_empty())
+    }
+
+    /// Those of its source, and those of the tables that it joins in place.
+    pub fn all_runtime_filters(&self) -> impl Iterator<Item = &RuntimeFilter> {
+        let builds = self.joins().filter_map(|join| join.build.in_place.as_ref());
+        self.runtime_filters().iter().chain(builds.flat_map(|it| &it.scan.runtime_filters))
     }
 
     /// The tables and filters that a worker builds once for all tasks of this fragment.
     pub fn broadcasts(&self) -> impl Iterator<Item = BroadcastId> {
         let tables = self.joins().filter_map(|join| join.build.broadcast);
-        tables.chain(self.runtime_filters().iter().map(|filter| filter.id))
+        tables.chain(self.all_runtime_filters().map(|filter| filter.id))
+    }
+
+    /// If its source is cut into ranges of a window: the edges of all ranges.
+    pub fn window_edges(&self) -> Option<&Blocks> {
+        let Some(Step::Apply(Operator::Window(window))) = self.steps.first() else { return None };
+        match &window.division.as_ref()?.phase {
+            Phase::Ranges { edges } => Some(edges),
+            Phase::Undivided | Phase::Edges => None,
+        }
     }
 
     /// What the fragment reads besides its source.
     pub fn sides(&self) -> impl Iterator<Item = &Blocks> {
         let builds = self.joins().flat_map(|join| &join.build.side);
-        builds.chain(self.runtime_filters().iter().flat_map(|filter| &filter.side))
+        builds
+            .chain(self.window_edges())
+            .chain(self.all_runtime_filters().flat_map(|filter| &filter.side))
     }
 }
 
@@ -63,8 +113,15 @@ pub enum Source {
     /// Reads the slice's [`FileRows`](crate::FileRows).
     Scan(Scan),
     /// Reads these columns of the slice's [`Blocks`]. With no columns, it still yields the rows.
-    Exchange { columns: Vec<ColumnId> },
+    Exchange {
+        columns: Vec<ColumnId>,
+    },
+    Lookup(Box<crate::Lookup>),
 }
+
+/// Among a scan's fields, this one is a `bigint`: how many rows come before the row, deleted ones too,
+/// in the query's snapshot of its table. Only Parquet files whose rows were counted have it.
+pub const ROW_POSITION: usize = usize::MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scan {
@@ -74,6 +131,9 @@ pub struct Scan {
     /// Exact: a row passes only if all are true.
     pub filters: Vec<ExprId>,
     pub runtime_filters: Vec<RuntimeFilter>,
+    /// Permission to drop rows whose column is NULL or lies outside its span, which holds all keys of a
+    /// sealed side. It stands in for a [`RuntimeFilter`] whose keys are too many to send.
+    pub key_ranges: Vec<(ColumnId, crate::Span)>,
     pub output: Vec<ColumnId>,
 }
 
@@ -108,6 +168,7 @@ pub enum Operator {
     /// Sorts as the calls need, and yields its input and every call's output.
     Window(Window),
     TopN(TopN),
+    Divert(Diversion),
     Sort {
         keys: Vec<SortKey>,
         fetch: Option<u64>,
@@ -121,6 +182,36 @@ pub enum Operator {
         lists: Vec<UnnestList>,
         preserve_nulls: bool,
     },
+    HotKeyFilter(HotKeyFilter),
+}
+
+/// Keeps the rows whose key has one of some hashes, or else all the others. Equal keys have equal
+/// hashes, so the rows of a join can be divided in this way without knowing any value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotKeyFilter {
+    /// They are hashed as for [`Layout::Hashed`].
+    pub columns: Vec<ColumnId>,
+    /// In ascending order.
+    pub hashes: Vec<u64>,
+    pub keeps_hot: bool,
+    /// The share of the rows that the planner expects it to keep.
+    pub selectivity: f64,
+}
+
+impl HotKeyFilter {
+    pub fn keeps(&self, hash: u64) -> bool {
+        self.hashes.binary_search(&hash).is_ok() == self.keeps_hot
+    }
+}
+
+/// Yields the rows whose `key` lies in the task's [own keys](crate::Task::own_keys), and writes all
+/// others to `sink`. No other task sees such a key, so its group can be finished on the spot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Diversion {
+    pub key: ColumnId,
+    /// The column of the scanned table that `key` equals. With none, every row goes to `sink`.
+    pub field: Option<FieldId>,
+    pub sink: Sink,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -173,6 +264,8 @@ pub struct Window {
     pub calls: Vec<(ColumnId, ExprId)>,
     /// Set if a filter above keeps only the first rows of each partition.
     pub top_n: Option<TopN>,
+    /// Set if a partition can be computed in ranges of its order, each by another task.
+    pub division: Option<Box<Division>>,
 }
 
 /// Permission to drop a row that has at least `places` rows strictly before it in its partition.
@@ -198,7 +291,7 @@ pub struct UnnestList {
     pub element: ColumnId,
 }
 
-/// Joins the rows that flow through the fragment (the probe side) to a sealed build side.
+/// Joins the rows that flow through the fragment (the probe side) to a build side.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Join {
     pub id: JoinId,
@@ -207,6 +300,7 @@ pub struct Join {
     pub keys: Vec<JoinKey>,
     /// A pair matches only if all are true.
     pub residual: Vec<ExprId>,
+    pub algorithm: Algorithm,
     pub build: Build,
     /// Set when the build side is preserved but this task sees only some of the probe rows. The
     /// task then yields no build row on its own, and writes down which ones it matched instead.
@@ -215,9 +309,25 @@ pub struct Join {
     pub output: Vec<ColumnId>,
 }
 
+/// How a task finds a probe row's matches among the build rows of its key. All find the same ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Algorithm {
+    /// It tests the residual on each of them.
+    #[default]
+    Hash,
+    /// It begins as `Hash`, and turns to `Search` once the keys have made too many pairs.
+    HashThenSearch,
+    /// It sorts them, and searches for the ranges and the further equalities in the residual.
+    Search,
+}
+
 impl Join {
     pub fn strategy(&self) -> Strategy {
-        if self.build.broadcast.is_some() { Strategy::Broadcast } else { Strategy::Shuffle }
+        match self.build {
+            Build { in_place: Some(_), .. } => Strategy::InPlace,
+            Build { broadcast: Some(_), .. } => Strategy::Broadcast,
+            Build { .. } => Strategy::Shuffle,
+        }
     }
 }
 
@@ -300,7 +410,7 @@ impl JoinKind {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     pub side: Vec<Blocks>,
     /// The columns to read: those that the keys, the residual, the marks and the output use.
@@ -310,6 +420,8 @@ pub struct Build {
     /// `Some`: each worker reserves memory for the whole side without waiting, or refuses, and
     /// builds one table for all its tasks. `None`: each task builds from its slice's buckets.
     pub broadcast: Option<BroadcastId>,
+    /// Set if each task reads the build rows from their table. There is then no `side`.
+    pub in_place: Option<Box<crate::InPlace>>,
 }
 
 /// Where a task writes the build rows that it matched, at least once each.
@@ -322,6 +434,13 @@ pub struct Marks {
     pub exchange: ExchangeId,
     /// The output is hashed by all of these, in this order.
     pub columns: Vec<ColumnId>,
+}
+
+impl Marks {
+    pub fn sink(&self) -> Sink {
+        let Self { exchange, columns } = self.clone();
+        Sink { exchange, layout: Layout::Hashed(columns.clone()), columns, sketch: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

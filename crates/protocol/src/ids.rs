@@ -1,4 +1,4 @@
-//! Ids. All but [`QueryId`] and [`WorkerId`] mean something only within one query.
+//! Ids. All but [`QueryId`], [`WorkerId`] and [`FieldId`] mean something only within one query.
 
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,9 @@ ids! {
     /// One incarnation of a worker. A worker that restarts or reconnects gets a new id, and holds
     /// nothing that it held under the old one.
     WorkerId(u32) = "w";
+    /// A column of a table. It is never used again in that table, so a column that is dropped and
+    /// added again inherits neither values nor bounds.
+    FieldId(u32) = "f";
     /// A column. Its display form is the name of its Arrow field wherever its values travel.
     ColumnId(u32) = "c";
     /// An expression in the query's program. Only workers look inside.

@@ -21,6 +21,8 @@ pub struct UserLimits {
     pub scratch_percent: u8,
     /// No `statement_timeout` allows more.
     pub statement_time: Duration,
+    /// Of one replica of each file, in all stored tables that the user owns.
+    pub stored: Bytes,
 }
 
 impl Default for UserLimits {
@@ -34,6 +36,7 @@ impl Default for UserLimits {
             spool: Bytes::mib(1024),
             scratch_percent: 90,
             statement_time: Duration::from_hours(12),
+            stored: Bytes::mib(100 << 10),
         }
     }
 }

@@ -58,20 +58,35 @@ pub fn most_peers(memory_budget: Bytes) -> usize {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     /// `program` says what the query's column, expression and table ids mean. From now on, orders of
-    /// earlier terms have no effect. A `recoverable` query can be taken over.
+    /// earlier terms have no effect. A `recoverable` query can be taken over. The pages of hot keys are
+    /// read along the `route`.
     Open {
         term: Term,
         program: bytes::Bytes,
         recoverable: bool,
         payer: crate::Payer,
         owners: crate::Owners,
+<<<<<<< main
         /// The least memory that any worker has. What this one writes, that one may have to read.
         smallest_budget: Bytes,
+||||||| base
+=======
+        route: crate::Route,
+>>>>>>> growth
     },
-    /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
-    Seal { query: QueryId, manifest: Arc<Manifest> },
+    /// Replaces any earlier manifest of the same exchange, for the tasks that come after it. A
+    /// broadcast of the exchange is read along the `route`.
+    Seal { query: QueryId, manifest: Arc<Manifest>, route: crate::Route },
+    /// Amends the query's manifests, in this order, also for the tasks that are running.
+    Moved { query: QueryId, moves: Vec<Move> },
+    /// The workers at these addresses are late, and worth waiting for. For a while, reads of their outputs
+    /// wait rather than fail.
+    Await(Vec<String>),
     /// The coordinator counts the slots. Where tasks outnumber them, the worker gives out turns.
     Run(Task),
+    /// When each of these queries is [due](Task::due) now. A task that has been set aside would
+    /// otherwise keep the rank that it was sent with, while its query waits for nothing else.
+    Due(Vec<(QueryId, Duration)>),
     /// Stops the attempt if it is running, and discards whatever it wrote.
     Cancel { query: QueryId, attempt: AttemptId },
     /// No later task is expected to use this table or filter. One that does builds it again.
@@ -107,12 +122,22 @@ pub struct Task {
     pub attempt: AttemptId,
     pub fragment: Arc<Fragment>,
     pub slice: Slice,
-    /// How long the query would still take with its fair share. The soonest due computes first.
+    /// One for each of the fragment's joins in place.
+    pub build_files: Vec<crate::BuildFiles>,
+    /// The query's rank in line. The soonest due computes first: see [`Precedence`](crate::Precedence).
     pub due: Duration,
     /// An earlier attempt was [fatal](Failure::Fatal), so this one is to have the worker to itself.
     pub alone: bool,
+    /// A guess at how many tasks will each read a part of its outputs. It changes only their layout.
+    pub readers: u32,
     /// Of a task that writes files: the disks that may be given a copy now, in the order of their ids.
     pub disks: Option<Vec<Arc<crate::Holder>>>,
+    /// Matters only to a task that writes files.
+    pub place: crate::InputPlace,
+    /// The disk of its [`Stripe`](crate::Stripe), which gets the first copy of its files.
+    pub home: Option<crate::DiskId>,
+    /// For a [`Diversion`](crate::Diversion): keys that no other slice has, in ascending order.
+    pub own_keys: Vec<crate::Span>,
 }
 
 /// The committed outputs of a sealed exchange. Nothing else is ever read.
@@ -145,6 +170,35 @@ pub struct OutputLocation {
     pub holder: u32,
     /// All of the output's rows, for the reader to verify. With none, there is nothing to ask for.
     pub rows: Rows,
+}
+
+/// An output is now to be read from another attempt, whose rows mean the same but may differ in order
+/// and number. A reader that has used some rows of the old one must not go on with the new one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub exchange: ExchangeId,
+    pub from: AttemptId,
+    pub to: AttemptId,
+    pub holder: String,
+    pub rows: Rows,
+}
+
+/// All the moves of one query that a worker has been told of.
+#[derive(Debug, Default)]
+pub struct Moves(BTreeMap<(ExchangeId, AttemptId), Move>);
+
+impl Moves {
+    pub fn add(&mut self, moved: Move) {
+        // An output may move back to where it was, which must not make a circle.
+        self.0.remove(&(moved.exchange, moved.to));
+        self.0.insert((moved.exchange, moved.from), moved);
+    }
+
+    /// The move that leads to where the output is now, if it has moved.
+    pub fn follow(&self, exchange: ExchangeId, attempt: AttemptId) -> Option<&Move> {
+        let next = |attempt| self.0.get(&(exchange, attempt));
+        std::iter::successors(next(attempt), |moved| next(moved.to)).last()
+    }
 }
 
 /// From a worker to a coordinator.
@@ -193,7 +247,8 @@ pub struct Heartbeat {
     pub running: Vec<(QueryId, AttemptId, Counts)>,
     /// How many attempts it runs for other coordinators.
     pub running_for_others: u32,
-    /// The queries that must end, to make room on its disk.
+    pub scratch: Scratch,
+    /// The queries that must make room on its disk, each with its error in case that it cannot.
     pub evicted: Vec<(QueryId, Error)>,
     /// The queries that have an attempt here which makes very long calls. It makes room beside those.
     pub stalled: BTreeSet<QueryId>,
@@ -202,10 +257,29 @@ pub struct Heartbeat {
     pub pinned: bool,
     /// What it has found of its links since the last heartbeat, by the address of the other end.
     pub links: Vec<(String, LinkHealth)>,
-    /// The holders, by address, for which a query's readers are waiting far longer than for others.
-    pub slow_sources: Vec<(QueryId, String)>,
+    pub stalled_readers: Vec<crate::StalledReader>,
     /// Of the queries that have used anything since they were last reported.
     pub usage: Vec<(QueryId, Usage)>,
+}
+
+/// The part of a worker's disk that stored tables leave to exchange files and spill files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Scratch {
+    pub size: Bytes,
+    /// By the queries of all coordinators.
+    pub used: BTreeMap<QueryId, Bytes>,
+}
+
+impl Scratch {
+    /// The share that the `chosen` queries use, from 0 to 1.
+    pub fn share_of(&self, chosen: impl Fn(QueryId) -> bool) -> f64 {
+        let used: u64 = self.used.iter().filter(|it| chosen(*it.0)).map(|it| it.1.0).sum();
+        used as f64 / self.size.0.max(1) as f64
+    }
+
+    pub fn fill(&self) -> f64 {
+        self.share_of(|_| true)
+    }
 }
 
 /// What attempts that crashed or would not stop have left behind. Only a restart frees it.
@@ -262,6 +336,10 @@ pub struct JoinCounts {
     pub entered: Rows,
     /// Pairs with equal keys that have been put to its residual.
     pub tested: Rows,
+    /// Pairs with equal keys among which it has searched by range, instead of testing them all.
+    pub searched: Rows,
+    /// Of a join in place: the rows that it has read of the build table, before any filter.
+    pub fetched: Rows,
     /// Not zero if the build side did not fit, and the task went on partitioned on disk.
     pub spilled: Bytes,
 }
@@ -294,6 +372,8 @@ pub struct Output {
     pub size: Size,
     /// Of a hashed output.
     pub hot_buckets: Vec<HotBucket>,
+    /// The hashes of the keys that have much of a hot bucket, with about how many rows have each.
+    pub hot_keys: Vec<(u64, Rows)>,
     /// Of a sorted output: the keys of up to 64 evenly spaced rows.
     pub samples: Vec<SortBoundary>,
     /// One for each column in [`Sink::sketch`](crate::Sink::sketch).
@@ -308,6 +388,9 @@ pub enum Failure {
     /// The worker could not reserve the memory for this join's broadcast.
     #[error("the broadcast of {join} was refused: it needs {needed} and {available} is free")]
     Refused { join: JoinId, needed: Bytes, available: Bytes },
+    /// A [lookup](crate::Lookup) has passed its limits. Nothing is at fault.
+    #[error("the query is too large for one task")]
+    TooLarge,
     /// The holder of this attempt's output did not have it whole, or could not be reached by any way.
     #[error("{exchange} could not be read from {holder}: {reason}")]
     Unreadable { exchange: ExchangeId, attempt: AttemptId, holder: String, reason: String },
@@ -317,6 +400,9 @@ pub enum Failure {
     /// A read lost its way, through no fault of either end.
     #[error("a read was interrupted: {0}")]
     Interrupted(String),
+    /// A holder stalled in the middle of an output that has a second source by now.
+    #[error("an input has moved while it was being read")]
+    InputMoved,
     /// Trouble of this worker's own, such as a full disk. Another worker may do better.
     #[error(transparent)]
     Worker(Error),
@@ -327,10 +413,21 @@ pub enum Failure {
     /// attempts may be named too.
     #[error(transparent)]
     Fatal(Error),
+<<<<<<< main
     /// Its query has most of this worker's disk, and needs more. Another worker may have the room.
     #[error(transparent)]
     Outgrown(Error),
     /// The same, but it is the file system that is full, which may be the doing of something else.
     #[error(transparent)]
     NoSpace(Error),
+||||||| base
+=======
+    /// A join in place has met a key for which its task names no [files](crate::BuildFiles). They were
+    /// too many to name, or the bounds in a footer were false.
+    #[error("the keys of one slice of {join} are too scattered to be joined in place")]
+    Scattered { join: JoinId },
+    /// A [lookup](crate::Lookup) has found the keys that lead into a table of many files. Nothing is at fault.
+    #[error("a lookup lacks the files of its keys")]
+    NeedsFiles(crate::WantedKeys),
+>>>>>>> growth
 }

@@ -184,6 +184,8 @@ pub struct WorkerCosts {
     pub bytes_received: Bytes,
     pub peers: u64,
     pub detours: u64,
+    #[serde(default)]
+    pub files: crate::FileTraffic,
 }
 
 /// The work that was repeated or thrown away for one reason.
@@ -224,4 +226,6 @@ pub enum DiscardReason {
     Takeover,
     /// Rows that cannot be computed again were lost.
     StartedOver,
+    /// The work was given up to make room on a worker's disk.
+    DiskFull,
 }

@@ -32,6 +32,10 @@ pub struct Settings {
     /// because those pivots only waste work. How much was not measured. Turn it on only to test
     /// that no pivot changes an answer.
     pub pivot_chaos: u64,
+    /// Forcing it is off by default. It tries any query of scans, joins and operators as one task, which
+    /// gains only coverage, and costs a large query a vain try (journal/lookups.md). Turn it on only to
+    /// test that the try changes no answer.
+    pub single_task: SingleTask,
 }
 
 impl Default for Settings {
@@ -45,6 +49,7 @@ impl Default for Settings {
             join_strategy: JoinStrategy::Auto,
             join_order: JoinOrder::Auto,
             pivot_chaos: 0,
+            single_task: SingleTask::Auto,
         }
     }
 }
@@ -52,10 +57,22 @@ impl Default for Settings {
 /// The strategy of every join in plan version 1.
 #[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, Serialize, Deserialize)]
 #[display(rename_all = "snake_case")]
+#[from_str(rename_all = "snake_case")]
 pub enum JoinStrategy {
     Auto,
     Broadcast,
     Shuffle,
+    InPlace,
+}
+
+/// Whether a query is first tried as one task: a [`Lookup`](crate::Lookup).
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+pub enum SingleTask {
+    /// If it looks up a few rows by a key, and all other settings have their defaults.
+    Auto,
+    On,
+    Off,
 }
 
 /// The order of the joins in plan version 1.

@@ -5,18 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, ExchangeId, Rows};
-
-/// Every hashed exchange has the same buckets, so any two can be joined bucket by bucket, and the
-/// same output serves a broadcast, a shuffle of any width or a local read.
-pub const BUCKETS: u16 = 1 << BUCKET_BITS;
-pub const BUCKET_BITS: u32 = 12;
-pub const ALL_BUCKETS: Range<u16> = 0..BUCKETS;
-
-/// The top bits of a key's hash. Hash tables use the others.
-pub fn bucket_of(hash: u64) -> u16 {
-    (hash >> (64 - BUCKET_BITS)) as u16
-}
+use crate::{BucketRange, Bytes, ExchangeId, Rows};
 
 /// What one attempt reads from its fragment's source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,13 +13,7 @@ pub struct Slice {
     /// May be empty: an aggregate over nothing still has a row to make.
     pub pieces: Vec<Piece>,
     /// The buckets that this slice reads from each partitioned build side.
-    pub buckets: Range<u16>,
-}
-
-impl Slice {
-    pub fn is_far(&self) -> bool {
-        matches!(self.pieces.first(), Some(Piece::Rows(piece)) if piece.file.is_far())
-    }
+    pub buckets: BucketRange,
 }
 
 /// A short scan of far files is cut into about so many tasks a slot, and so many may wait for their
@@ -44,10 +27,19 @@ pub enum Piece {
 }
 
 /// Rows of a table's file, by position. The range may begin or end inside a row group.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FileRows {
     pub file: Arc<File>,
     pub rows: Range<u64>,
+    /// How many rows come before the file, in the query's snapshot of its table.
+    pub file_position: u64,
+}
+
+impl FileRows {
+    /// Those of its rows, in the query's snapshot of its table.
+    pub fn positions(&self) -> Range<u64> {
+        self.file_position + self.rows.start..self.file_position + self.rows.end
+    }
 }
 
 /// A file as it was when the query listed it. A worker that finds it otherwise fails the query.
@@ -77,6 +69,8 @@ pub struct File {
     pub tail: bytes::Bytes,
     /// Of a large CSV file: the part that stands for all of it here.
     pub part: Option<TextPart>,
+    /// Of text that a client has sent to be loaded, and that lies nowhere else: all of its bytes.
+    pub uploaded: bytes::Bytes,
 }
 
 /// Whole records.
@@ -110,12 +104,12 @@ pub struct Blocks {
 
 impl Blocks {
     /// The part of these blocks that lies in `buckets`, if there is any.
-    pub fn within(&self, buckets: &Range<u16>) -> Option<Self> {
+    pub fn within(&self, buckets: &BucketRange) -> Option<Self> {
         let mut part = self.clone();
         match &mut part.selection {
             Selection::Buckets(own) | Selection::Shares { buckets: own, .. } => {
-                *own = own.start.max(buckets.start)..own.end.min(buckets.end);
-                (own.start < own.end).then_some(part)
+                *own = own.overlap(buckets)?;
+                Some(part)
             }
             Selection::Keys { .. } => Some(part),
         }
@@ -125,13 +119,24 @@ impl Blocks {
 /// Which rows of each output to read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Selection {
-    /// Of a hashed output. Of any other, [`ALL_BUCKETS`] reads every row, in the order written.
-    Buckets(Range<u16>),
-    /// Of the rows in these buckets, those for which the hash of all stored columns, divided by
+    /// Of a hashed output. Of any other, [`ALL_BUCKETS`](crate::ALL_BUCKETS) reads every row,
+    /// in the order written.
+    Buckets(BucketRange),
+    /// Of the rows in these buckets, those for which the hash of the sink's columns, divided by
     /// `of`, leaves a remainder in `shares`. It divides a bucket that one key has made too large.
-    Shares { buckets: Range<u16>, shares: Range<u32>, of: u32 },
+    Shares { buckets: BucketRange, shares: Range<u32>, of: u32 },
     /// Of a sorted output, the rows whose encoded sort key is at least `from` and below `to`.
     Keys { from: Option<SortBoundary>, to: Option<SortBoundary> },
+}
+
+impl Selection {
+    /// No selected row lies outside these.
+    pub fn buckets(&self) -> BucketRange {
+        match self {
+            Self::Buckets(buckets) | Self::Shares { buckets, .. } => buckets.clone(),
+            Self::Keys { .. } => crate::ALL_BUCKETS,
+        }
+    }
 }
 
 /// A sort key, or the start of one, in Arrow's row format, in which byte order is sort order.
@@ -144,12 +149,13 @@ mod tests {
 
     #[test]
     fn blocks_narrow_to_the_buckets_that_they_share() {
-        let blocks = |buckets| Blocks {
+        let blocks = |buckets: Range<u16>| Blocks {
             exchange: ExchangeId(0),
             outputs: 0..1,
-            selection: Selection::Buckets(buckets),
+            selection: Selection::Buckets(buckets.into()),
         };
-        let parts = [ALL_BUCKETS, 0..8, 10..99].map(|own| blocks(own).within(&(8..16)));
+        let parts =
+            [0..crate::BUCKETS, 0..8, 10..99].map(|own| blocks(own).within(&(8..16).into()));
         assert_eq!(parts, [Some(blocks(8..16)), None, Some(blocks(10..16))]);
     }
 }

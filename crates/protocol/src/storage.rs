@@ -13,7 +13,7 @@ use std::sync::Arc;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Csv, Error, File, Rows, Zone};
+use crate::{Bytes, Csv, Error, FieldId, File, QueryId};
 
 /// A worker's folder of stored files. It is drawn at random when the folder is made, so a worker
 /// whose disk was emptied has a new one.
@@ -44,7 +44,8 @@ pub struct WriteId {
     pub number: u64,
 }
 
-/// Each attempt draws `part` at random, so no two attempts ever write the same file.
+/// Each attempt draws `part` at random, so no two attempts ever write the same file. If the file has a
+/// [`Stripe`], that gives the first bits, so that matching files of all tables are neighbours by `part`.
 #[derive(Clone, Copy, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(Serialize, Deserialize)]
 #[display("{}-{}-{part:016x}", write.epoch, write.number)]
@@ -152,18 +153,76 @@ pub struct TableTarget {
     pub write: WriteId,
     pub table: String,
     pub copies: usize,
+    pub row_order: RowOrder,
 }
 
-/// One row of the result of a query that has a [`Target`]: a whole file, synced on its holders.
-/// Those may be fewer than its table asks for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct WrittenFile {
-    pub file: File,
-    /// The rows of each row group, and its uncompressed size.
-    pub row_groups: Vec<(Rows, Bytes)>,
-    pub zones: Arc<[Zone]>,
-    /// For each column, the bytes of its values once decoded.
-    pub value_bytes: Vec<Bytes>,
+/// How a task arranges its rows in files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum RowOrder {
+    /// In the order in which they come.
+    #[default]
+    Kept,
+    /// Rows that are far out of the order of their neighbours, the *strays*, go into files of their own.
+    StraysApart,
+    /// All rows are strays, and come sorted by this column. A row group ends at each of the `edges`, and
+    /// after `group_rows` at the latest.
+    SortedStrays { field: FieldId, group_rows: usize, edges: Arc<[KeyEdge]> },
+}
+
+/// A key at which a section of a write's ordinary files begins. Its strays should lie on the same disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyEdge {
+    /// Its ordinal, less that of the edge before. Every worker is sent all edges, and small numbers are short.
+    pub step: u128,
+    /// Set if it differs from that of the edge before.
+    pub site: Option<FileSite>,
+}
+
+/// Where a file was put.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileSite {
+    pub first_holder: DiskId,
+    /// The first bits of its [`FileId::part`], if they stand for a [`Stripe`].
+    pub prefix: Option<u16>,
+}
+
+/// Where a slice lies in the input of a write. A table keeps its files in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct InputPlace {
+    /// The number of its stage. Each branch of a union has its own.
+    pub stage: u32,
+    /// Its first position in the table that is scanned, or else its number in the stage.
+    pub start: u64,
+    pub stripe: Option<Stripe>,
+}
+
+/// Where on the ring of disks some rows of a large load belong. A load goes round the ring a few times
+/// from its first row to its last. So tables that grow side by side have matching ranges on the same disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stripe {
+    lap: u8,
+    /// How far round the ring, as a fraction of 2³².
+    around: u32,
+}
+
+impl Stripe {
+    pub const MOST_LAPS: u8 = 8;
+
+    /// Of the row with this number among `rows`.
+    pub fn of_row(row: u64, rows: u64, laps: u8) -> Self {
+        let way = ((u128::from(row) * u128::from(laps)) << u32::BITS) / u128::from(rows.max(1));
+        Self { lap: (way >> u32::BITS) as u8, around: way as u32 }
+    }
+
+    /// Its place in a ring of so many disks.
+    pub fn disk_among(self, disks: usize) -> usize {
+        ((u64::from(self.around) * disks as u64) >> u32::BITS) as usize
+    }
+
+    /// The first bits of the [`FileId::part`] of its files.
+    pub fn prefix(self) -> u16 {
+        u16::from(self.lap) << 13 | (self.around >> 19) as u16
+    }
 }
 
 /// A request to the worker that has `disk`. Any other worker refuses it.
@@ -173,10 +232,20 @@ pub struct FileCall {
     pub request: FileRequest,
 }
 
+impl FileRequest {
+    /// The query that it reads for.
+    pub fn query(&self) -> Option<QueryId> {
+        match self {
+            Self::Read { query, .. } => *query,
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FileRequest {
-    /// These bytes, verified before they are sent.
-    Read { id: FileId, checksum: u64, range: Range<u64>, urgency: Urgency },
+    /// These bytes, verified before they are sent. They count toward the profile of `query`.
+    Read { id: FileId, checksum: u64, range: Range<u64>, urgency: Urgency, query: Option<QueryId> },
     /// These bytes as they lie, of a copy that has lost its own checksums. The asker must verify them.
     ReadUnsealed { id: FileId, range: Range<u64> },
     /// Have a verified and synced copy: the one at hand if it is good, or else one of a holder's.
@@ -187,8 +256,16 @@ pub enum FileRequest {
     /// commit is remembered.
     Remember { commit: CommitId, replica_set: Vec<String> },
     /// If `fence`, no [`Self::Remove`] that rests on an earlier inventory is obeyed from now on.
+<<<<<<< main
     Inventory { fence: bool },
     /// `set_aside` are moved to a folder in which only a person deletes.
+||||||| base
+    Inventory { fence: bool },
+    /// `set_aside` are moved to a folder that only a person empties.
+=======
+    Inventory { fence: bool, scope: InventoryScope },
+    /// `set_aside` are moved to a folder that only a person empties.
+>>>>>>> growth
     Remove { inventory: u64, delete: Vec<FileId>, set_aside: Vec<FileId> },
     /// Answered with the disk's [`ReplicaStatus`].
     DescribeReplica,
@@ -309,6 +386,17 @@ pub enum FileReply {
     Failed(Error),
 }
 
+/// Which copies an [`Inventory`] is to name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum InventoryScope {
+    All,
+    /// Those that have come, gone or been damaged since [`Inventory::changes`] was this, or else lately.
+    /// A disk may have forgotten some, which its digest then shows.
+    ChangedSince(Option<u64>),
+    /// Those of these files, each looked at afresh.
+    Of(Vec<FileId>),
+}
+
 /// What is on a disk.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
@@ -316,9 +404,20 @@ pub struct Inventory {
     pub replica: ReplicaStatus,
     /// How much more it can store.
     pub room: Bytes,
+    /// Those within the scope that was asked for.
     pub copies: Vec<(FileId, Bytes, Health)>,
+<<<<<<< main
     /// Those of which it has no copy.
     pub set_aside: BTreeSet<FileId>,
+||||||| base
+=======
+    /// The files within the scope of which it has no copy.
+    pub absent: Vec<FileId>,
+    /// How often a copy has changed in this run of its worker.
+    pub changes: u64,
+    /// The wrapping sum of the [`copy_digest`] of all its copies.
+    pub digest: u64,
+>>>>>>> growth
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -329,13 +428,24 @@ pub enum Health {
     Damaged,
 }
 
-impl WrittenFile {
-    pub fn rows(&self) -> Rows {
-        self.row_groups.iter().map(|group| group.0).sum()
-    }
+/// What a copy adds to the digest of its disk. It is never 0, which stands for no copy. A verification
+/// that finds the copy whole does not change it, so a worker that restarts has the same digest.
+pub fn copy_digest(id: FileId, size: Bytes, health: Health) -> u64 {
+    let is_damaged = u64::from(health == Health::Damaged);
+    let words = [id.write.epoch.0, id.write.number, id.part, size.0, is_damaged];
+    xxhash_rust::xxh3::xxh3_64(words.map(u64::to_le_bytes).as_flattened()).max(1)
 }
 
 impl FileId {
+    pub fn new(write: WriteId, prefix: Option<u16>, random: u64) -> Self {
+        Self { write, part: prefix.map_or(random, |prefix| u64::from(prefix) << 48 | random >> 16) }
+    }
+
+    /// Picks among disks that would all do for the file. The files of one [`Stripe`] pick alike.
+    pub fn turn(self) -> usize {
+        (self.part >> 61) as usize
+    }
+
     /// How messages name the file. On a disk it has the same name, without the table's.
     pub fn location(self, table: &str) -> String {
         format!("{table}/{self}.parquet")

@@ -57,10 +57,24 @@ pub struct TrafficUsage {
     pub detours: u64,
     /// The workers that it has read from for the first time.
     pub peers: u64,
+    pub files: FileTraffic,
+}
+
+/// A query's reads of stored files between this worker and others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, AddAssign, Serialize, Deserialize)]
+pub struct FileTraffic {
+    pub sent: Bytes,
+    pub received: Bytes,
+    pub reads_served: u64,
+    pub reads_made: u64,
+    /// The workers that it has read a file from for the first time.
+    pub peers: u64,
+    /// The time during which at least one of its reads was unanswered.
+    pub wait: Duration,
 }
 
 /// How the parts of a fragment are numbered: the source, each step, the sink, and last the work of
-/// starting an attempt.
+/// starting an attempt. A lookup's steps are the source and the steps of each of its parts.
 #[derive(Clone, Copy, Debug)]
 pub struct StepPositions {
     pub sink: usize,
@@ -71,7 +85,7 @@ impl StepPositions {
     pub const SOURCE: usize = 0;
 
     pub fn of(fragment: &Fragment) -> Self {
-        let sink = Self::step(fragment.steps.len());
+        let sink = Self::step(fragment.lookup().map_or(fragment.steps.len(), crate::Lookup::steps));
         Self { sink, start: sink + 1 }
     }
 

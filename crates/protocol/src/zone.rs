@@ -4,14 +4,14 @@ use serde::{Deserialize, Serialize};
 
 /// No value but NULL lies outside it. Its ends are ordinals: a larger value never has a smaller
 /// one, though two values may share one. So spans that do not meet have no value in common.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Span {
     pub least: u128,
     pub most: u128,
 }
 
 /// Stands for a column's name and type together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ZoneKey(pub u64);
 
 /// The spans of some of the columns of one row group.
@@ -24,6 +24,20 @@ impl Span {
 
     pub fn meets(self, other: Self) -> bool {
         self.least.max(other.least) <= self.most.min(other.most)
+    }
+
+    /// Whether it meets any of `spans`, which are disjoint and in ascending order.
+    pub fn meets_any(self, spans: &[Self]) -> bool {
+        self.first_not_below(spans).is_some_and(|span| span.meets(self))
+    }
+
+    /// Whether one of `spans`, which are disjoint and in ascending order, holds all of it.
+    pub fn is_within_one(self, spans: &[Self]) -> bool {
+        self.first_not_below(spans).is_some_and(|span| span.and(self) == span)
+    }
+
+    fn first_not_below(self, spans: &[Self]) -> Option<Self> {
+        spans.get(spans.partition_point(|span| span.most < self.least)).copied()
     }
 
     /// How many ordinals it holds, and at least one.

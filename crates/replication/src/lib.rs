@@ -1,8 +1,8 @@
 //! The pure decisions about replicas: those of stored files, and those of the catalog.
 //!
-//! For files it remembers nothing. Each round it is shown what the catalog lists and what the
-//! disks really hold, and says what would bring the two closer. A step that is lost, repeated or
-//! taken by another coordinator is simply seen in the next round.
+//! For files, each round picks an [`Agenda`] of those that may need work. It is then shown what the
+//! catalog lists of those and what the disks really hold, and says what would bring the two closer. A step
+//! that is lost, repeated or taken by another coordinator is simply seen in the next round.
 //!
 //! For the catalog, one database orders the commits, and four rules keep it from losing any:
 //!
@@ -12,8 +12,15 @@
 //!    Where another database may have gone on, they must do so again for each statement: [`renews`].
 //! 4. A commit is given up only by its id, and histories that have parted are both kept: [`History`].
 
+mod agenda;
+mod discrepancies;
 mod epochs;
+<<<<<<< main
 mod history;
+||||||| base
+=======
+mod file_index;
+>>>>>>> growth
 mod merging;
 mod proof;
 mod replica_set;
@@ -23,10 +30,21 @@ mod seen_commits;
 #[cfg(test)]
 mod tests;
 
+pub use agenda::Agenda;
+pub use discrepancies::Discrepancies;
 pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
+<<<<<<< main
 pub use history::{History, Standing, Witness};
 pub use merging::{last_to_merge, to_merge};
 pub use proof::{Evidence, LocalRecord, Origin, Report, Verdict, judge, renews};
+||||||| base
+pub use merging::to_merge;
+pub use proof::{Evidence, LocalRecord, Report, Verdict, judge};
+=======
+pub use file_index::{FileIndex, FileTotals, Placement, PlacementGroup, StoredFile};
+pub use merging::{SmallFiles, to_merge};
+pub use proof::{Evidence, LocalRecord, Report, Verdict, judge};
+>>>>>>> growth
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};
 pub use retirement::last_holders;
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};

@@ -2,9 +2,9 @@
 //!
 //! Only files of like size are merged, so a row is written again once for each eightfold growth.
 
-use std::collections::BTreeMap;
-
+use imbl::OrdMap;
 use pivotwell_protocol::{Bytes, FileId, Rows};
+use pivotwell_snapshot::FileKey;
 
 /// A file with this many rows, or this size, costs a scan nothing for being a file of its own.
 const ENOUGH_ROWS: Rows = Rows(1 << 16);
@@ -12,16 +12,66 @@ const ENOUGH_BYTES: Bytes = Bytes::mib(1);
 const GROWTH: u64 = 8;
 const MOST_AT_ONCE: usize = 128;
 
+<<<<<<< main
 /// The files of one table that are to become one. It may be none.
 pub fn to_merge(files: impl Iterator<Item = (FileId, Rows, Bytes)>) -> Vec<FileId> {
     let mut by_size = BTreeMap::<u32, Vec<FileId>>::new();
     for (id, rows, _) in files.filter(is_small) {
         by_size.entry(rows.0.max(1).ilog(GROWTH)).or_default().push(id);
+||||||| base
+/// The files of one table that are to become one. It may be none.
+pub fn to_merge(files: impl Iterator<Item = (FileId, Rows, Bytes)>) -> Vec<FileId> {
+    let mut by_size = BTreeMap::<u32, Vec<FileId>>::new();
+    for (id, rows, _) in files.filter(|&(_, rows, size)| rows < ENOUGH_ROWS && size < ENOUGH_BYTES)
+    {
+        by_size.entry(rows.0.max(1).ilog(GROWTH)).or_default().push(id);
+=======
+/// The small files of one table, by their class of size and then in the table's order.
+#[derive(Clone, Debug, Default)]
+pub struct SmallFiles(OrdMap<u32, OrdMap<FileKey, FileId>>);
+
+impl SmallFiles {
+    /// Does nothing if the file is large enough.
+    pub fn insert(&mut self, key: FileKey, id: FileId, rows: Rows, size: Bytes) {
+        if rows < ENOUGH_ROWS && size < ENOUGH_BYTES {
+            self.0.entry(class_of(rows)).or_default().insert(key, id);
+        }
     }
-    let mut alike =
-        by_size.into_values().find(|it| it.len() >= GROWTH as usize).unwrap_or_default();
-    alike.truncate(MOST_AT_ONCE);
-    alike
+
+    pub fn remove(&mut self, key: FileKey, rows: Rows) {
+        if let Some(alike) = self.0.get_mut(&class_of(rows)) {
+            alike.remove(&key);
+        }
+    }
+
+    /// The files that are to become one. It may be none.
+    pub fn to_merge(&self) -> Vec<FileId> {
+        self.groups_to_merge().next().unwrap_or_default()
+    }
+
+    /// All such groups, those of the smallest files first. No two share a file.
+    pub fn groups_to_merge(&self) -> impl Iterator<Item = Vec<FileId>> {
+        self.0.values().flat_map(|alike| {
+            let mut files = alike.values().copied();
+            let groups =
+                std::iter::repeat_with(move || Vec::from_iter(files.by_ref().take(MOST_AT_ONCE)));
+            groups.take_while(|group| group.len() >= GROWTH as usize)
+        })
+>>>>>>> growth
+    }
+}
+
+fn class_of(rows: Rows) -> u32 {
+    rows.0.max(1).ilog(GROWTH)
+}
+
+/// [`SmallFiles::to_merge`], for files that are in no manifest yet.
+pub fn to_merge(files: impl Iterator<Item = (FileId, Rows, Bytes)>) -> Vec<FileId> {
+    let mut small = SmallFiles::default();
+    for (ordinal, (id, rows, size)) in (0..).zip(files) {
+        small.insert(FileKey { ordinal, ..FileKey::default() }, id, rows, size);
+    }
+    small.to_merge()
 }
 
 /// The same among a transaction's own files, whose rows are numbered by their order. The merged file

@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use pivotwell_protocol::{Bytes, DiskId, FileId, Health, Inventory, NEIGHBOURS};
 
+use crate::{FileIndex, Placement};
+
 /// Of one disk, as source and as target each.
 const TRANSFERS_AT_ONCE: usize = 6;
 /// Files move only from or to a disk that is this far from the mean.
@@ -22,7 +24,11 @@ const IMBALANCE_PERCENT: u64 = 15;
 const DIFFERENCE_PERCENT: u64 = 7;
 
 pub struct Survey<'a> {
+    /// For the disks' loads.
+    pub index: &'a FileIndex,
+    /// Their inventories have all copies of the [agenda's](crate::Agenda) files, and no others.
     pub disks: &'a BTreeMap<DiskId, DiskState>,
+    /// Those of the agenda's files that the catalog lists.
     pub files: &'a [FileState<'a>],
     pub underway: &'a BTreeSet<Transfer>,
 }
@@ -92,7 +98,7 @@ pub fn plan(survey: &Survey<'_>) -> Plan {
     }
     short.sort_by_key(|(firm, _)| *firm);
     short.iter().for_each(|(_, copies)| round.repair(copies));
-    // Ids are random, so every table gives its share of the moves.
+    // In this order every table gives its share of the moves, and matching files move together.
     whole.sort_by_key(|copies| survey.files[copies.position].id.part);
     whole.iter().for_each(|copies| round.tidy(copies));
     let strays = round.found.iter().flat_map(|(&id, on)| on.iter().map(move |it| (it.disk, id)));
@@ -146,7 +152,7 @@ struct Load {
     receiving: usize,
 }
 
-struct Round<'a> {
+pub(crate) struct Round<'a> {
     survey: &'a Survey<'a>,
     found: HashMap<FileId, Vec<Found>>,
     /// Of the disks that are present.
@@ -172,32 +178,43 @@ impl Copies {
 }
 
 impl<'a> Round<'a> {
-    fn new(survey: &'a Survey<'a>) -> Self {
+    pub fn new(survey: &'a Survey<'a>) -> Self {
         let (mut found, mut loads) = (HashMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (&disk, state) in survey.disks {
             let Presence::Present(inventory) = &state.presence else { continue };
-            loads.insert(disk, Load { room: inventory.room.0, ..Load::default() });
+            let bytes = survey.index.listed_on(disk).bytes.0;
+            loads.insert(disk, Load { bytes, room: inventory.room.0, ..Load::default() });
             for &(id, size, health) in &inventory.copies {
                 found.entry(id).or_default().push(Found { disk, size, health });
             }
         }
         let (targets, ring, plan) = Default::default();
         let mut round = Self { survey, found, loads, targets, ring, zones: 0, mean_bytes: 0, plan };
-        let mut all_bytes = 0;
-        for file in survey.files.iter().filter(|file| file.tended) {
-            all_bytes += file.size.0 * file.copies as u64;
-            for holder in file.holders {
-                round.loads.entry(*holder).and_modify(|load| load.bytes += file.size.0);
-            }
-        }
         survey.disks.keys().for_each(|&disk| round.change_load(disk, |_| ()));
         for file in survey.files.iter().filter(|_| !survey.underway.is_empty()) {
             round.underway(file.id).for_each(|transfer| round.book(file, transfer));
         }
         round.ring = survey.disks.keys().copied().filter(|&disk| round.stays(disk)).collect();
         round.zones = round.count_zones(round.ring.iter().copied());
-        round.mean_bytes = all_bytes / round.ring.len().max(1) as u64;
+        round.mean_bytes = survey.index.wanted_bytes().0 / round.ring.len().max(1) as u64;
         round
+    }
+
+    /// Whether a plan may do anything about files that have just their listed copies.
+    pub fn has_work_for(&self, Placement { copies, holders }: &Placement) -> bool {
+        let firm = holders.iter().filter(|&&disk| self.stays(disk)).count();
+        if firm < *copies {
+            let has_source = holders.iter().any(|disk| self.loads.contains_key(disk));
+            let expected = holders.iter().filter(|&&disk| self.is_expected(disk)).count();
+            return has_source && firm + expected < *copies;
+        }
+        holders.len() > *copies || self.useful_move(holders, *copies, 0).is_some()
+    }
+
+    /// Whether the disk is away, and its copies are waited for.
+    fn is_expected(&self, disk: DiskId) -> bool {
+        let state = self.survey.disks.get(&disk);
+        state.is_some_and(|it| matches!(it.presence, Presence::Away) && !it.retiring)
     }
 
     /// Whether the disk is present, and meant to hold copies.
@@ -296,25 +313,23 @@ impl<'a> Round<'a> {
 
     fn repair(&mut self, copies: &Copies) {
         let file = &self.survey.files[copies.position];
-        let expected = |disk: &&DiskId| {
-            let state = self.survey.disks.get(disk);
-            state.is_some_and(|it| matches!(it.presence, Presence::Away) && !it.retiring)
-        };
+        let expected = copies.listed.iter().copied().filter(|&disk| self.is_expected(disk));
+        let expected = Vec::from_iter(expected);
         let mut taken: Vec<_> = self.underway(file.id).map(|transfer| transfer.target).collect();
-        let have = self.firm(copies).count() + copies.listed.iter().filter(expected).count();
+        let have = self.firm(copies).count() + expected.len();
         for _ in have + taken.len()..file.copies {
             let at_hand = copies.unlisted().filter(|it| it.health == Health::Unverified);
             let mut at_hand = at_hand.map(|found| found.disk).filter(|disk| !taken.contains(disk));
             let route = match at_hand.next() {
                 Some(disk) => Some((disk, disk)),
                 None => {
-                    let staying =
-                        self.firm(copies).chain(copies.listed.iter().filter(expected).copied());
-                    let staying: Vec<_> = staying.chain(taken.iter().copied()).collect();
+                    let others = expected.iter().chain(&taken).copied();
+                    let staying: Vec<_> = self.firm(copies).chain(others).collect();
                     let near =
-                        Some(self.neighbours(copies, &staying, true)).filter(|it| !it.is_empty());
-                    let near = near.unwrap_or_else(|| self.neighbours(copies, &staying, false));
-                    self.source(copies).zip(self.emptiest(near))
+                        |apart| self.neighbours(&copies.listed, file.size.0, &staying, apart);
+                    let apart = Some(near(true)).filter(|it| !it.is_empty());
+                    let near = apart.unwrap_or_else(|| near(false));
+                    self.source(copies).zip(self.target_for(file.id, near))
                 }
             };
             let Some((source, target)) = route else { return };
@@ -330,7 +345,16 @@ impl<'a> Round<'a> {
             return;
         }
         if copies.found.len().max(copies.listed.len()) == file.copies {
-            return self.rebalance(copies);
+            // Where the large files cannot even the disks out, all strays would leave the rows of their keys.
+            let stored = self.survey.index.get(file.id);
+            let stays_put = stored.is_some_and(|it| it.entry.record.strays_of.is_some())
+                && !self.is_crowded(&copies.listed, file.copies);
+            if !stays_put
+                && let Some((from, to)) = self.useful_move(&copies.listed, file.copies, file.size.0)
+            {
+                self.begin(copies.position, from, to);
+            }
+            return;
         }
         let doubtful = self.firm(copies).find(|&disk| copies.health(disk) != Some(Health::Good));
         match doubtful {
@@ -343,28 +367,67 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn rebalance(&mut self, copies: &Copies) {
-        let FileState { size: Bytes(size), copies: wanted, .. } =
-            self.survey.files[copies.position];
-        let others =
-            |disk| copies.listed.iter().copied().filter(|&it| it != disk).collect::<Vec<_>>();
+    /// Whether copies share a zone that need not.
+    fn is_crowded(&self, listed: &[DiskId], wanted: usize) -> bool {
+        let firm = listed.iter().copied().filter(|&disk| self.stays(disk));
+        self.zones < self.ring.len() && self.count_zones(firm) < wanted.min(self.zones)
+    }
+
+    /// From where to where a copy should move, to part two in one zone or to even out the disks.
+    fn useful_move(&self, listed: &[DiskId], wanted: usize, size: u64) -> Option<(DiskId, DiskId)> {
+        let firm = || listed.iter().copied().filter(|&disk| self.stays(disk));
+        let others = |disk| listed.iter().copied().filter(|&it| it != disk).collect::<Vec<_>>();
         let is_doubled = |&disk: &DiskId| !self.is_apart(disk, &others(disk));
-        let is_crowded = self.zones < self.ring.len()
-            && self.count_zones(self.firm(copies)) < wanted.min(self.zones);
-        let movable = self.firm(copies).filter(|disk| !is_crowded || is_doubled(disk));
+        let is_crowded = self.is_crowded(listed, wanted);
+        let movable = firm().filter(|disk| !is_crowded || is_doubled(disk));
         let fullest = movable.max_by_key(|&disk| self.bytes(disk));
         // A new disk can be filled only by its neighbours, who may all have less than the mean.
         let margin = self.percent_of_mean(IMBALANCE_PERCENT);
         let least = self.targets.first().map_or(u64::MAX, |&(bytes, _)| bytes);
         let can_give = |disk| self.bytes(disk) > self.mean_bytes.min(least.saturating_add(margin));
+<<<<<<< main
         let Some(source) = fullest.filter(|&disk| is_crowded || can_give(disk)) else { return };
+||||||| base
+        let can_give =
+            |disk| self.bytes(disk) > self.mean_bytes.min(least.saturating_add(2 * margin));
+        let Some(source) = fullest.filter(|&disk| is_crowded || can_give(disk)) else { return };
+=======
+        let source = fullest.filter(|&disk| is_crowded || can_give(disk))?;
+>>>>>>> growth
         let apart = is_crowded || !is_doubled(&source);
+<<<<<<< main
         let Some(target) = self.emptiest(self.neighbours(copies, &others(source), apart)) else {
             return;
         };
         if is_crowded || self.evens_out(self.bytes(source), self.bytes(target), size) {
             self.begin(copies.position, source, target);
         }
+||||||| base
+        let Some(target) = self.emptiest(self.neighbours(copies, &others(source), apart)) else {
+            return;
+        };
+        let (from, to) = (self.bytes(source), self.bytes(target));
+        let uneven = from > self.mean_bytes + margin || to + margin < self.mean_bytes;
+        if is_crowded || uneven && to + 2 * size <= from {
+            self.begin(copies.position, source, target);
+        }
+=======
+        let target = self.emptiest(self.neighbours(listed, size, &others(source), apart))?;
+        let evens_out = self.evens_out(self.bytes(source), self.bytes(target), size);
+        (is_crowded || evens_out).then_some((source, target))
+    }
+
+    fn percent_of_mean(&self, percent: u64) -> u64 {
+        self.mean_bytes * percent / 100
+    }
+
+    /// Whether a file should move between disks that hold `from` and `to` bytes. The rule is the same
+    /// if the copy is there already, since each relisting is a commit that a takeover must undo.
+    fn evens_out(&self, from: u64, to: u64, size: u64) -> bool {
+        let margin = self.percent_of_mean(IMBALANCE_PERCENT);
+        let uneven = from > self.mean_bytes + margin || to + margin < self.mean_bytes;
+        uneven && to + (2 * size).max(self.percent_of_mean(DIFFERENCE_PERCENT)) <= from
+>>>>>>> growth
     }
 
     fn percent_of_mean(&self, percent: u64) -> u64 {
@@ -386,10 +449,15 @@ impl<'a> Round<'a> {
 
     /// The disks that could take a copy, nearest on either side to the first of those that are
     /// `staying`, and `apart` from all of them. A file's only copy may go anywhere.
-    fn neighbours(&self, copies: &Copies, staying: &[DiskId], apart: bool) -> Vec<DiskId> {
-        let size = self.survey.files[copies.position].size.0;
+    fn neighbours(
+        &self,
+        listed: &[DiskId],
+        size: u64,
+        staying: &[DiskId],
+        apart: bool,
+    ) -> Vec<DiskId> {
         let fits = |disk: &DiskId| {
-            let is_new = !copies.listed.contains(disk) && !staying.contains(disk);
+            let is_new = !listed.contains(disk) && !staying.contains(disk);
             let has_room = self.loads[disk].room >= size && !self.survey.disks[disk].failing;
             is_new && has_room && (!apart || self.is_apart(*disk, staying))
         };
@@ -405,6 +473,15 @@ impl<'a> Round<'a> {
     fn emptiest(&self, disks: Vec<DiskId>) -> Option<DiskId> {
         let loaded = disks.into_iter().map(|disk| (self.bytes(disk), disk));
         loaded.filter(|it| self.targets.contains(it)).min().map(|(_, disk)| disk)
+    }
+
+    /// Matching files of several tables pick the same of these `disks`, unless that is far fuller than
+    /// another or has its hands full.
+    fn target_for(&self, file: FileId, disks: Vec<DiskId>) -> Option<DiskId> {
+        let picked = disks[file.turn().checked_rem(disks.len())?];
+        let (bytes, emptiest) = (self.bytes(picked), self.emptiest(disks)?);
+        let is_even = bytes <= self.bytes(emptiest) + self.percent_of_mean(IMBALANCE_PERCENT);
+        Some(if is_even && self.targets.contains(&(bytes, picked)) { picked } else { emptiest })
     }
 
     /// Does nothing if either disk has its hands full.

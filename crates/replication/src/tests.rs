@@ -1,12 +1,21 @@
 //! The keeper against make-believe disks, which do at once whatever it says.
 
+<<<<<<< main
 mod small_files;
+||||||| base
+=======
+mod by_changes;
+mod small_files;
+mod stripes;
+>>>>>>> growth
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Bytes, CommitId, DiskId, EpochId, FileId, Health, Inventory, Rows, WriteId,
+    Bytes, CommitId, DiskId, EpochId, FileId, Health, Inventory, Rows, WriteId, copy_digest,
 };
+use pivotwell_snapshot::{FileEntry, FileRecord, FileShape, FileSource};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,6 +30,14 @@ struct World {
     /// A query holds an earlier list of every file's holders.
     pinned: bool,
     copied: usize,
+    index: FileIndex,
+    discrepancies: Discrepancies,
+    /// What each disk had when it was last asked.
+    reported: BTreeMap<DiskId, BTreeMap<FileId, Health>>,
+    /// How many files the last round looked at, and how often a disk has had to name all its copies.
+    surveyed: usize,
+    full_inventories: usize,
+    turn: u64,
 }
 
 #[derive(Clone, Default)]
@@ -34,6 +51,25 @@ struct FakeDisk {
 
 fn file(number: usize) -> FileId {
     FileId { part: number as u64, ..FileId::default() }
+}
+
+fn stored(number: usize, holders: &[DiskId]) -> (FileId, StoredFile) {
+    let source = FileSource::Stored { id: file(number), checksum: 0 };
+    let record = FileRecord::new(source, SIZE, FileShape::default());
+    let entry = Arc::new(FileEntry { record, added: 0, ordinal: 0, deleted: None });
+    let placement = Arc::new(Placement { copies: 2, holders: holders.into() });
+    (file(number), StoredFile { table: 1, entry, placement, changed: 0, replaced: None })
+}
+
+impl FakeDisk {
+    fn inventory<'a>(&self, files: impl Iterator<Item = &'a FileId>) -> Inventory {
+        let (found, absent): (Vec<_>, _) = files.partition(|id| self.copies.contains_key(id));
+        let copies = found.into_iter().map(|id| (id, SIZE, self.copies[&id])).collect();
+        let digests = self.copies.iter().map(|(&id, &health)| copy_digest(id, SIZE, health));
+        let digest = digests.fold(0, u64::wrapping_add);
+        let room = Bytes(if self.full { 0 } else { u64::MAX });
+        Inventory { room, copies, absent, digest, ..Inventory::default() }
+    }
 }
 
 impl World {
@@ -54,29 +90,55 @@ impl World {
         self.disks.entry(DiskId(disk)).or_default()
     }
 
-    fn plan(&self) -> Plan {
-        let state = |disk: &FakeDisk| {
-            let copies = disk.copies.iter().map(|(&id, &health)| (id, SIZE, health)).collect();
-            let room = Bytes(if disk.full { 0 } else { u64::MAX });
-            let present = Presence::Present(Inventory { room, copies, ..Inventory::default() });
-            let presence = disk.absent.clone().unwrap_or(present);
-            DiskState {
-                presence,
-                retiring: disk.retiring,
-                failing: false,
-                zone: disk.zone.map(|it| it.to_string()),
+    /// Brings the index up to date with `holders`, and the discrepancies with both it and the disks.
+    fn hear_changes(&mut self) {
+        let listed = |number| self.index.get(file(number)).map(StoredFile::holders);
+        let changed = self.holders.iter().enumerate().filter(|it| listed(it.0) != Some(it.1));
+        let changed = changed.map(|(number, holders)| stored(number, holders)).collect();
+        self.index.insert(changed);
+        self.discrepancies.follow(&self.index);
+        self.discrepancies
+            .retain(|disk| self.disks.get(&disk).is_some_and(|it| it.absent.is_none()));
+        for (&id, disk) in self.disks.iter().filter(|(_, disk)| disk.absent.is_none()) {
+            let before = self.reported.insert(id, disk.copies.clone());
+            let before = before.as_ref().unwrap_or(&disk.copies);
+            let all = before.keys().chain(disk.copies.keys());
+            let changed = all.filter(|file| before.get(file) != disk.copies.get(file));
+            if !self.discrepancies.note_changes(id, &disk.inventory(changed)) {
+                self.full_inventories += 1;
+                self.discrepancies.note_all(id, disk.inventory(disk.copies.keys()));
             }
+        }
+    }
+
+    fn plan(&mut self) -> Plan {
+        self.hear_changes();
+        self.turn = self.turn.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let states = |agenda: &Agenda| {
+            let states = self.disks.iter().map(|(&id, disk)| {
+                let found = disk.inventory(agenda.questions.get(&id).into_iter().flatten());
+                let presence = disk.absent.clone().unwrap_or(Presence::Present(found));
+                let zone = disk.zone.map(|it| it.to_string());
+                (id, DiskState { presence, retiring: disk.retiring, failing: false, zone })
+            });
+            states.collect()
         };
-        let disks = self.disks.iter().map(|(&id, disk)| (id, state(disk))).collect();
-        let files = self.holders.iter().enumerate().map(|(number, holders)| {
-            let (id, released) = (file(number), !self.pinned);
+        let (index, underway, unasked) = (&self.index, &BTreeSet::new(), Agenda::default());
+        let agenda =
+            Agenda::new(index, &self.discrepancies, &states(&unasked), underway, self.turn);
+        let files = agenda.files.iter().map(|&id| {
+            let (holders, released) = (&self.holders[id.part as usize], !self.pinned);
             FileState { id, size: SIZE, copies: 2, holders, tended: true, released }
         });
-        plan(&Survey {
-            disks: &disks,
-            files: &files.collect::<Vec<_>>(),
-            underway: &BTreeSet::new(),
-        })
+        let files = Vec::from_iter(files);
+        let mut plan = plan(&Survey { index, disks: &states(&agenda), files: &files, underway });
+        // The tests name a file by its number, and not by its position in the survey.
+        let relisted = plan.relistings.iter_mut().map(|it| &mut it.0);
+        for position in relisted.chain(plan.transfers.iter_mut().map(|it| &mut it.0)) {
+            *position = files[*position].id.part as usize;
+        }
+        self.surveyed = files.len();
+        plan
     }
 
     /// Says whether there was anything to do.

@@ -1,14 +1,104 @@
-//! Turns a test of each value into a bitmap.
+//! Loops between values and bitmaps that have no branch on a row's bit.
 
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 
-/// It works a byte at a time, so that every shift is a constant and no index is checked.
+use crate::simd::{bits_at, pack_booleans};
+
+/// The tests of 64 values go into bytes first, in a loop that can be vectorised.
 #[inline(always)]
 pub fn where_true<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
-    let byte = |values: &[T]| values.iter().rfold(0, |byte, &it| 2 * byte + u8::from(test(it)));
-    let (eights, rest) = values.as_chunks::<8>();
-    let mut bytes = Vec::with_capacity(eights.len() + 1);
-    bytes.extend(eights.iter().map(|eight| byte(eight)));
-    bytes.push(byte(rest));
-    BooleanBuffer::new(bytes.into(), 0, values.len())
+    word_by_word(values, test, pack_booleans)
+}
+
+/// The bit of `bitmap` at each value's `place`. A place beyond its end gets its last bit.
+#[inline(always)]
+pub fn where_set<T: Copy>(values: &[T], bitmap: &[u8], place: impl Fn(T) -> u32) -> BooleanBuffer {
+    word_by_word(values, place, |places| bits_at(bitmap, places))
+}
+
+#[inline(always)]
+fn word_by_word<T: Copy, U: Copy + Default>(
+    values: &[T],
+    convert: impl Fn(T) -> U,
+    word_of: impl Fn(&[U; 64]) -> u64,
+) -> BooleanBuffer {
+    let (whole, rest) = values.as_chunks::<64>();
+    let (mut words, mut converted) = (Vec::with_capacity(whole.len() + 1), [U::default(); 64]);
+    for chunk in whole {
+        converted.iter_mut().zip(chunk).for_each(|(to, &from)| *to = convert(from));
+        words.push(word_of(&converted));
+    }
+    if !rest.is_empty() {
+        converted.iter_mut().zip(rest).for_each(|(to, &from)| *to = convert(from));
+        words.push(word_of(&converted) & ((1 << rest.len()) - 1));
+    }
+    BooleanBuffer::new(words.into(), 0, values.len())
+}
+
+/// The positions of the set bits.
+pub fn set_offsets(mask: &BooleanBuffer) -> Vec<u32> {
+    /// For each byte, the positions of its set bits.
+    static SET_BITS: [[u32; 8]; 256] = {
+        let (mut table, mut step) = ([[0; 8]; 256], 0_usize);
+        while step < 256 * 8 {
+            let (byte, bit) = (step / 8, step % 8);
+            if byte >> bit & 1 == 1 {
+                table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u32;
+            }
+            step += 1;
+        }
+        table
+    };
+    let count = mask.count_set_bits();
+    let (mut offsets, mut found) = (Vec::with_capacity(count + 72), 0);
+    let (room, is_sparse) = (offsets.spare_capacity_mut(), count * 20 < mask.len());
+    // Offsets are stored four or eight at a time, and the next ones overwrite those that were spare. So
+    // no branch depends on single bits.
+    let mut add = |mut word: u64, first: u32| {
+        let (room, mut at) = (&mut room[found..found + 72], 0);
+        found += word.count_ones() as usize;
+        if !is_sparse {
+            for (byte, shift) in word.to_le_bytes().into_iter().zip([0, 8, 16, 24, 32, 40, 48, 56])
+            {
+                let eight = SET_BITS[usize::from(byte)].map(|bit| first + shift + bit);
+                room[at..at + 8].write_copy_of_slice(&eight);
+                at += byte.count_ones() as usize;
+            }
+            return;
+        }
+        for four in room.as_chunks_mut::<4>().0 {
+            for offset in four {
+                offset.write(first + word.trailing_zeros());
+                word &= word.wrapping_sub(1);
+            }
+            if word == 0 {
+                return;
+            }
+        }
+    };
+    for (at, word) in mask.bit_chunks().iter_padded().enumerate() {
+        add(word, 64 * at as u32);
+    }
+    // SAFETY: each word has written an offset for each of its set bits.
+    unsafe { offsets.set_len(found) };
+    offsets
+}
+
+/// Gives `filler` to each of `values` that is NULL.
+#[inline]
+pub fn fill_nulls<T: Copy>(values: &mut [T], nulls: &NullBuffer, filler: T) {
+    for (values, valid) in values.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        let mut absent = !valid & u64::MAX >> (64 - values.len());
+        while absent != 0 {
+            values[absent.trailing_zeros() as usize] = filler;
+            absent &= absent - 1;
+        }
+    }
+}
+
+/// `vec![0; count]` may have the allocator give the pages back, and then fault on each of them.
+pub fn zeroed(count: usize) -> Vec<u32> {
+    let mut numbers = Vec::with_capacity(count);
+    numbers.resize(count, std::hint::black_box(0));
+    numbers
 }

@@ -1,8 +1,15 @@
 //! A worker's budget for its disk, which stored files, exchange files and spill files share.
 //!
 //! Bytes are claimed before they are written. The last part of the budget is kept from the user
+<<<<<<< main
 //! who has most: that user's largest queries fail, and the others go on in the room that is left.
 //! The same holds when the file system fills before the budget does, and stays full.
+||||||| base
+//! who has most: that user's largest queries fail, and the others go on in the room that is left.
+=======
+//! who has most: that user's largest queries are refused, and the others go on in the room that is left.
+//! Their coordinator decides whether the refused ones wait, move or fail.
+>>>>>>> growth
 //! Stored files leave a part of the budget to queries, so that a full disk can still be read.
 //! No byte of a spill file is used before it has been verified.
 
@@ -22,7 +29,7 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, stream};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Bytes, Error, Failure, Payer, QueryId, SqlState};
+use pivotwell_protocol::{Bytes, Error, Failure, Payer, QueryId, Scratch, SqlState};
 use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread};
 use tempfile::TempPath;
@@ -149,6 +156,17 @@ impl Disk {
 
     pub fn evictions(&self) -> Evictions {
         self.usage.lock().scratch.evictions()
+    }
+
+    /// The query's coordinator has been told to make room. It may go on with what it cannot give up.
+    pub fn pardon(&self, query: QueryId) {
+        self.usage.lock().queries.entry(query).and_modify(|holding| holding.must_go = false);
+    }
+
+    pub fn scratch(&self) -> Scratch {
+        let usage = self.usage.lock();
+        let used = usage.queries.iter().map(|(&query, holding)| (query, Bytes(holding.bytes)));
+        Scratch { size: Bytes(self.limit.0.saturating_sub(usage.kept)), used: used.collect() }
     }
 
     fn take(&self, query: QueryId, bytes: u64) -> Result<(), Failure> {

@@ -47,6 +47,36 @@ pub trait Exec: fmt::Display + Send + Sync + Sized + 'static {
     }
 }
 
+/// Rows that are in memory already. Whoever holds them has reserved it.
+#[derive(Clone)]
+pub struct HeldRows {
+    pub schema: SchemaRef,
+    pub batches: Vec<RecordBatch>,
+}
+
+impl HeldRows {
+    pub fn into_stream(self) -> SendableRecordBatchStream {
+        let batches = futures::stream::iter(self.batches.into_iter().map(Ok));
+        Box::pin(RecordBatchStreamAdapter::new(self.schema, batches))
+    }
+}
+
+impl Exec for HeldRows {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn run(&self, _: Arc<TaskContext>) -> Result<Batches> {
+        Ok(self.clone().into_stream())
+    }
+}
+
+impl fmt::Display for HeldRows {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "HeldRows: batches={}", self.batches.len())
+    }
+}
+
 struct Node<E> {
     exec: E,
     properties: Arc<PlanProperties>,

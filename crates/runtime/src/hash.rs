@@ -2,7 +2,7 @@
 //!
 //! It depends on values alone: not on the process, the batch, or how Arrow lays the values out.
 //! Values that SQL calls equal hash alike, so -0.0 is 0.0 and every NaN is one NaN. The top
-//! [`BUCKET_BITS`](pivotwell_protocol::BUCKET_BITS) choose the bucket, so the rows of one task often
+//! [`PREFIX_BITS`](pivotwell_protocol::PREFIX_BITS) choose the slice, so the rows of one task often
 //! agree in them, and a table must use the others.
 //!
 //! Every node of a cluster must compute the same function. Changing it changes the protocol.
@@ -11,17 +11,17 @@ use std::ops::Range;
 
 use arrow::array::cast::AsArray;
 use arrow::array::types::*;
-use arrow::array::{Array, ArrayRef, GenericByteArray, GenericByteViewArray, OffsetSizeTrait};
+use arrow::array::{Array, ArrayRef, GenericByteArray, OffsetSizeTrait};
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalUnit, ToByteSlice};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, internal_err};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::bits::fill_nulls;
+use crate::views::{INLINE_BYTES, Views, pointee};
+
 /// Stands for NULL, in every type.
 const NULL_WORD: u64 = 0x6a09_e667_f3bc_c909;
-
-/// The longest string that a view holds in itself.
-const INLINE_BYTES: usize = 12;
 
 /// Replaces `out` with one hash for each of the `rows` rows of `columns`. With no columns, all are 0.
 pub fn hash_rows(columns: &[ArrayRef], rows: usize, out: &mut Vec<u64>) -> Result<()> {
@@ -85,8 +85,7 @@ fn absorb_column(array: &dyn Array, out: &mut [u64]) -> Result<()> {
         LargeUtf8 => absorb_bytes(array.as_string::<i64>(), out),
         Binary => absorb_bytes(array.as_binary::<i32>(), out),
         LargeBinary => absorb_bytes(array.as_binary::<i64>(), out),
-        Utf8View => absorb_views(array.as_string_view(), out),
-        BinaryView => absorb_views(array.as_binary_view(), out),
+        Utf8View | BinaryView => absorb_views(array, out),
         FixedSizeBinary(_) => {
             let values = array.as_fixed_size_binary().iter();
             absorb_words(array, values.map(|value| value.map_or(NULL_WORD, bytes_word)), out)
@@ -135,12 +134,14 @@ fn absorb_nested(array: &dyn Array, out: &mut [u64]) -> Result<()> {
 
 #[inline(always)]
 fn absorb_words(array: &dyn Array, words: impl Iterator<Item = u64>, out: &mut [u64]) {
-    let cells = out.iter_mut().zip(words);
+    let absorb = |(hash, word): (&mut u64, u64)| *hash = absorb(*hash, word);
     match array.logical_nulls().filter(|nulls| nulls.null_count() > 0) {
-        None => cells.for_each(|(hash, word)| *hash = absorb(*hash, word)),
-        Some(nulls) => cells.zip(nulls.iter()).for_each(|((hash, word), valid)| {
-            *hash = absorb(*hash, if valid { word } else { NULL_WORD });
-        }),
+        None => out.iter_mut().zip(words).for_each(absorb),
+        Some(nulls) => {
+            let mut words: Vec<_> = words.take(out.len()).collect();
+            fill_nulls(&mut words, &nulls, NULL_WORD);
+            out.iter_mut().zip(words).for_each(absorb);
+        }
     }
 }
 
@@ -154,15 +155,11 @@ fn absorb_bytes<T: ByteArrayType>(array: &GenericByteArray<T>, out: &mut [u64]) 
     absorb_words(array, words, out);
 }
 
-fn absorb_views<T: ByteViewType>(array: &GenericByteViewArray<T>, out: &mut [u64]) {
-    let words = array.views().iter().enumerate().map(|(row, &view)| {
-        if view as u32 as usize <= INLINE_BYTES {
-            view_word(view)
-        } else if array.is_valid(row) {
-            xxh3_64(array.value(row).as_ref())
-        } else {
-            NULL_WORD
-        }
+fn absorb_views(array: &dyn Array, out: &mut [u64]) {
+    let Views { views, buffers } = Views::new(array);
+    let words = views.iter().map(|&view| match view as u32 as usize {
+        ..=INLINE_BYTES => view_word(view),
+        length => long_word(&pointee(view, buffers)[..length]),
     });
     absorb_words(array, words, out);
 }
@@ -202,7 +199,7 @@ fn native_word<T: ArrowNativeType>(value: T) -> u64 {
 #[inline(always)]
 fn bytes_word(bytes: &[u8]) -> u64 {
     if bytes.len() > INLINE_BYTES {
-        return xxh3_64(bytes);
+        return long_word(bytes);
     }
     let mut view = [0; 16];
     view[0] = bytes.len() as u8;
@@ -212,7 +209,32 @@ fn bytes_word(bytes: &[u8]) -> u64 {
 
 #[inline(always)]
 fn view_word(view: u128) -> u64 {
-    absorb(0, (view >> 64) as u64) ^ view as u64
+    fold(0, view)
+}
+
+/// For more than [`INLINE_BYTES`]. A usual key takes a third of the instructions that XXH3 would.
+#[inline(always)]
+fn long_word(bytes: &[u8]) -> u64 {
+    let seed = (bytes.len() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let block = |word, block: &[u8; 16]| fold(word, u128::from_le_bytes(*block));
+    match bytes.last_chunk() {
+        Some(_) if bytes.len() > 128 => xxh3_64(bytes),
+        Some(last) => block(bytes[..bytes.len() - 1].as_chunks().0.iter().fold(seed, block), last),
+        None => {
+            let half =
+                |half: Option<&[u8; 8]>| u128::from(half.map_or(0, |it| u64::from_le_bytes(*it)));
+            fold(seed, half(bytes.first_chunk()) << 64 | half(bytes.last_chunk()))
+        }
+    }
+}
+
+/// Mixes 16 more bytes into `word`, by folding the halves of one wide product.
+#[inline(always)]
+fn fold(word: u64, block: u128) -> u64 {
+    let left = block as u64 ^ 0xbb67_ae85_84ca_a73b;
+    let right = (block >> 64) as u64 ^ word ^ 0xa54f_f53a_5f1d_36f1;
+    let product = u128::from(left) * u128::from(right);
+    product as u64 ^ (product >> 64) as u64
 }
 
 #[cfg(test)]
@@ -247,6 +269,16 @@ mod tests {
             let other = cast(&plain, &layout).unwrap();
             assert_eq!(hashes(&[other.slice(1, 4)]), expected[1..], "{layout}");
         }
+    }
+
+    #[test]
+    fn texts_that_differ_anywhere_hash_apart() {
+        let texts = (0..140).flat_map(|before| [0, 1, 9, 30].map(|after| (before, after)));
+        let texts = texts.flat_map(|(before, after)| {
+            (0..1000).map(move |it| format!("{}{it:03}{}", "\0".repeat(before), "\0".repeat(after)))
+        });
+        let all = hashes(&[Arc::new(StringViewArray::from_iter_values(texts))]);
+        assert_eq!(all.iter().collect::<std::collections::HashSet<_>>().len(), all.len());
     }
 
     #[test]

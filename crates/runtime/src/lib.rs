@@ -5,13 +5,30 @@ pub mod bits;
 pub mod disk;
 pub mod exec;
 pub mod failure;
+pub mod gather;
 pub mod hash;
+<<<<<<< main
 pub mod holdings;
+||||||| base
+=======
+pub mod hash_sample;
+>>>>>>> growth
 pub mod hot_keys;
+pub mod lanes;
 pub mod meter;
+<<<<<<< main
 pub mod nul_bytes;
 pub mod nulls;
+||||||| base
+=======
+pub mod narrow;
+>>>>>>> growth
 pub mod numerics;
 pub mod pace;
+pub mod prefetch;
+pub mod simd;
 pub mod sketch;
+pub mod view_memo;
+pub mod views;
+pub mod words;
 pub mod zones;

@@ -7,14 +7,14 @@ use arrow::array::{Array, ArrayRef};
 use datafusion::common::Result;
 use pivotwell_protocol::{ColumnId, Distinct, MAX_HEAVY_HITTERS, Rows, Sketch, Span};
 
+use crate::bits::set_offsets;
+use crate::gather::gather;
 use crate::hash::hash_rows;
+use crate::hash_sample::HashSample;
 use crate::zones;
 
 /// Beyond this many texts, finding their extremes would cost more than it is likely to save.
 const MOST_TEXTS_FOR_A_SPAN: u64 = 10_000;
-
-/// When the sample is this large, half of it is dropped and sampling slows by half.
-const MAX_SAMPLE: usize = 4096;
 
 /// A heavy hitter is sampled this often, and has this share of the values, at least.
 const MIN_SIGHTINGS: usize = 8;
@@ -26,15 +26,9 @@ const SURE_SHARE_DIVISOR: usize = 8;
 pub struct Sketcher {
     column: ColumnId,
     nulls: u64,
-    values: u64,
     distinct: Distinct,
     span: Span,
-    /// One value, chosen at random, from every `stride` in a row.
-    sample: Vec<u64>,
-    stride: u64,
-    /// How many values come before the next one to sample.
-    next_sampled: u64,
-    random: u64,
+    sample: HashSample,
     hashes: Vec<u64>,
 }
 
@@ -43,13 +37,9 @@ impl Sketcher {
         Self {
             column,
             nulls: 0,
-            values: 0,
             distinct: Distinct::default(),
             span: Span::NONE,
-            sample: Vec::new(),
-            stride: 1,
-            next_sampled: 0,
-            random: 0,
+            sample: HashSample::default(),
             hashes: Vec::new(),
         }
     }
@@ -67,49 +57,29 @@ impl Sketcher {
         match array.logical_nulls().filter(|nulls| nulls.null_count() > 0) {
             Some(nulls) => {
                 self.nulls += nulls.null_count() as u64;
-                nulls.valid_slices().for_each(|(start, end)| self.insert(&hashes[start..end]));
+                self.insert(&gather(hashes, &set_offsets(nulls.inner()), |hash| hash));
             }
             None => self.insert(hashes),
         }
-        let costly = array.data_type().is_string() && self.values > MOST_TEXTS_FOR_A_SPAN;
+        let costly = array.data_type().is_string() && self.sample.values() > MOST_TEXTS_FOR_A_SPAN;
         self.span = self.span.and(if costly { Span::ALL } else { zones::of_array(array)? });
         Ok(())
     }
 
     fn insert(&mut self, hashes: &[u64]) {
         hashes.iter().for_each(|&hash| self.distinct.insert(hash));
-        let first = self.values;
-        self.values += hashes.len() as u64;
-        while self.next_sampled < self.values {
-            self.sample.push(hashes[(self.next_sampled - first) as usize]);
-            if self.sample.len() == MAX_SAMPLE {
-                for kept in 0..MAX_SAMPLE / 2 {
-                    let chosen = 2 * kept + self.random_below(2) as usize;
-                    self.sample[kept] = self.sample[chosen];
-                }
-                self.sample.truncate(MAX_SAMPLE / 2);
-                self.stride *= 2;
-            }
-            let stride = self.stride;
-            self.next_sampled = self.sample.len() as u64 * stride + self.random_below(stride);
-        }
+        self.sample.insert(hashes);
     }
 
-    /// Repeatable, so that the same rows give the same sketch.
-    fn random_below(&mut self, bound: u64) -> u64 {
-        self.random += 1;
-        xxhash_rust::xxh3::xxh3_64(&self.random.to_le_bytes()) % bound
-    }
-
-    pub fn finish(mut self) -> Sketch {
-        self.sample.sort_unstable();
-        let sampled = self.sample.len();
+    pub fn finish(self) -> Sketch {
+        let (values, sample) = (self.sample.values(), self.sample.into_sorted());
+        let sampled = sample.len();
         let average = sampled as f64 / self.distinct.estimate().max(1.0);
         let threshold = ((2.0 * average) as usize)
             .clamp(sampled / MIN_SHARE_DIVISOR, sampled / SURE_SHARE_DIVISOR)
             .max(MIN_SIGHTINGS);
-        let scale = |sightings: usize| Rows(sightings as u64 * self.values / sampled as u64);
-        let mut heavy: Vec<_> = (self.sample.chunk_by(|a, b| a == b))
+        let scale = |sightings: usize| Rows(sightings as u64 * values / sampled as u64);
+        let mut heavy: Vec<_> = (sample.chunk_by(|a, b| a == b))
             .filter(|same| same.len() >= threshold)
             .map(|same| (same[0], scale(same.len())))
             .collect();

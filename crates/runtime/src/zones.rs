@@ -1,8 +1,17 @@
 //! Makes the [`Span`]s by which the planner leaves row groups out of a scan: of footers, of
 //! constants and of arrays. Only types whose order is the same in SQL and in Parquet have them.
 
+<<<<<<< main
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::{DataType, Field, Schema};
+||||||| base
+use arrow::array::{Array, ArrayRef};
+use arrow::datatypes::{DataType, Schema};
+=======
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type, Schema};
+>>>>>>> growth
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
@@ -11,8 +20,8 @@ use parquet::file::metadata::ParquetMetaData;
 use pivotwell_protocol::{Span, Zone, ZoneKey};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The coordinator keeps a zone for every row group, so a wide table's later columns go without.
-const MOST_COLUMNS: usize = 32;
+/// The coordinator keeps bounds for every file, so a wide table's later columns go without.
+pub const MOST_COLUMNS: usize = 32;
 
 pub fn key(name: &str, data_type: &DataType) -> Option<ZoneKey> {
     let kind = match data_type {
@@ -48,13 +57,42 @@ pub fn ordinal(value: &ScalarValue) -> Option<u128> {
         V::UInt64(it) => (*it)?.into(),
         V::Decimal128(it, ..) => (*it)?,
         V::Utf8(it) | V::LargeUtf8(it) | V::Utf8View(it) => {
-            let text = it.as_ref()?.as_bytes();
-            let padded = std::array::from_fn(|at| text.get(at).copied().unwrap_or(0));
-            return Some(u128::from_be_bytes(padded));
+            return Some(ordinal_of_text(it.as_ref()?));
         }
         _ => return None,
     };
-    Some(number.cast_unsigned() ^ (1 << 127))
+    Some(ordinal_of_number(number))
+}
+
+#[inline]
+pub fn ordinal_of_number(number: i128) -> u128 {
+    number.cast_unsigned() ^ (1 << 127)
+}
+
+#[inline]
+pub fn ordinal_of_text(text: &str) -> u128 {
+    u128::from_be_bytes(std::array::from_fn(|at| text.as_bytes().get(at).copied().unwrap_or(0)))
+}
+
+/// The [`ordinal`] as a signed number, which for an integer is its value.
+pub fn signed(ordinal: u128) -> i128 {
+    ordinal.cast_signed() ^ i128::MIN
+}
+
+/// The [`signed`] ordinal of each value, for a type that has them. An integer beyond 63 bits gives NULL.
+pub fn signed_ordinals(array: &dyn Array) -> Result<Decimal128Array> {
+    Ok(match array.data_type() {
+        DataType::Decimal128(..) => array.as_primitive().clone(),
+        text if text.is_string() => Decimal128Array::from_unary(
+            cast(array, &DataType::Utf8View)?.as_string_view(),
+            |text| {
+                let padded =
+                    std::array::from_fn(|at| text.as_bytes().get(at).copied().unwrap_or(0));
+                i128::from_be_bytes(padded) ^ i128::MIN
+            },
+        ),
+        _ => cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().unary(i128::from),
+    })
 }
 
 pub fn of_array(array: &ArrayRef) -> Result<Span> {
@@ -87,13 +125,18 @@ pub fn of_footer(footer: &ParquetMetaData, schema: &Schema) -> Vec<Zone> {
     });
     let columns: Vec<_> = columns.take(MOST_COLUMNS).collect();
     let zone = |group| {
-        let value = |array| ScalarValue::try_from_array(array, group).ok();
         let spans = columns.iter().filter_map(|(key, least, most): &(_, ArrayRef, ArrayRef)| {
-            Some((*key, between(&value(least)?, &value(most)?)?))
+            Some((*key, of_bounds(least, most, group)?))
         });
         Zone(spans.collect())
     };
     (0..groups.len()).map(zone).collect()
+}
+
+/// Of the row group or page that is `at` this place in the statistics of a column.
+pub fn of_bounds(least: &ArrayRef, most: &ArrayRef, at: usize) -> Option<Span> {
+    let value = |array| ScalarValue::try_from_array(array, at).ok();
+    between(&value(least)?, &value(most)?)
 }
 
 fn between(least: &ScalarValue, most: &ScalarValue) -> Option<Span> {

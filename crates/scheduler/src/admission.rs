@@ -25,8 +25,9 @@ pub struct Limits {
     pub queued: usize,
     /// The slot time that a query may use before it is admitted.
     pub admission_budget: Duration,
-    /// How long queries wait while no worker at all is active.
-    pub without_workers: Duration,
+    /// How long queries wait for workers that may be rebooting: for any holder of a stored file, or
+    /// while no worker at all is active.
+    pub reboot_wait: Duration,
 }
 
 impl Default for Limits {
@@ -35,7 +36,7 @@ impl Default for Limits {
             running: 200,
             queued: 1000,
             admission_budget: Duration::from_millis(250),
-            without_workers: Duration::from_secs(45),
+            reboot_wait: Duration::from_secs(600),
         }
     }
 }
@@ -66,6 +67,8 @@ pub enum Wait {
     Workers,
     #[display("a stored file: none of the workers that have it answers")]
     Holder,
+    #[display("disk: it has made room for other queries, and goes on when they have ended")]
+    Scratch,
     #[display("a retry: a task has failed")]
     Retry,
 }
@@ -215,15 +218,32 @@ impl Admission {
     /// While the queue is too long: the newest query of the user who has the most in it. So one
     /// user's flood never shuts the others out.
     pub fn excess(&self, limits: &Limits) -> Option<QueryId> {
-        let queued = self.owners.len() - self.running - self.parked.len() - self.resumed.len();
-        if queued <= limits.queued.saturating_sub(self.elsewhere.queued) {
+        if self.room_in_queue(limits) >= 0 {
             return None;
         }
         let newest = self.users.values().map(|it| {
-            let mut refusable = it.queued.iter().filter(|query| !self.resumed.contains(query));
-            (refusable.clone().count(), refusable.next_back().copied())
+            let mut refusable = self.refusable(it);
+            (refusable.clone().count(), refusable.next_back())
         });
         newest.max()?.1
+    }
+
+    /// Whether a new query of `user` would have to queue, and would be the [excess](Self::excess).
+    pub fn would_refuse(&self, user: &str, limits: &Limits) -> bool {
+        let count = |queries| self.refusable(queries).count();
+        // A query of theirs waits, so the new one would too.
+        let own = self.users.get(user).filter(|it| !it.queued.is_empty());
+        self.room_in_queue(limits) <= 0
+            && own.map(count).is_some_and(|own| self.users.values().all(|it| count(it) <= own + 1))
+    }
+
+    fn room_in_queue(&self, limits: &Limits) -> i128 {
+        let queued = self.owners.len() - self.running - self.parked.len() - self.resumed.len();
+        limits.queued.saturating_sub(self.elsewhere.queued) as i128 - queued as i128
+    }
+
+    fn refusable(&self, queries: &Queries) -> impl DoubleEndedIterator<Item = QueryId> + Clone {
+        queries.queued.iter().copied().filter(|query| !self.resumed.contains(query))
     }
 
     /// `None` once the query has been admitted.
@@ -295,6 +315,14 @@ mod tests {
         assert_eq!(admission.admit(&limits), Some(QueryId(5)));
         assert_eq!(admission.take_back(&limits, |_| true), None);
         assert_eq!(admission.excess(&Limits { queued: 1, ..limits }), None);
+    }
+
+    #[test]
+    fn a_refusal_is_foreseen_only_for_the_user_who_filled_the_queue() {
+        let (admission, limits) = crowd(&["bob"; 4]);
+        assert!(!admission.would_refuse("bob", &limits));
+        let (admission, limits) = crowd(&["bob"; 5]);
+        assert!(admission.would_refuse("bob", &limits) && !admission.would_refuse("ann", &limits));
     }
 
     #[test]

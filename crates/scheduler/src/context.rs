@@ -10,6 +10,8 @@ use crate::workers::{Liveness, Workers};
 
 pub struct Context<'a> {
     pub now: Duration,
+    /// See [`Limits::reboot_wait`](crate::Limits::reboot_wait).
+    pub reboot_wait: Duration,
     pub workers: &'a mut Workers,
     pub shares: &'a Shares,
     pub actions: &'a mut Vec<Action>,

@@ -2,24 +2,55 @@
 //!
 //! Only those workers hold anything of the query, so only they are told to release or close it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+<<<<<<< main
 use pivotwell_protocol::{Bytes, Order, Owners, Payer, Term, WorkerId};
+||||||| base
+use pivotwell_protocol::{Order, Owners, Payer, Term, WorkerId};
+=======
+use pivotwell_protocol::{
+    Move, Order, Owners, Payer, QueryId, Route, Term, Waypoint, WorkerId, places_on_route,
+};
+>>>>>>> growth
 
 use crate::context::Context;
+
+/// A worker that has lately needed so many times the usual time passes nothing on.
+const SLOWEST_ANCESTOR: f64 = 2.0;
 
 #[derive(Debug)]
 pub struct Deployment {
     program: bytes::Bytes,
     payer: Payer,
     opened: BTreeSet<WorkerId>,
+<<<<<<< main
     /// As of its first task.
     smallest_budget: Option<Bytes>,
+||||||| base
+=======
+    /// The same workers, by their places in the tree along which they read the pages of hot keys.
+    tree: Vec<WorkerId>,
+    /// How many of the ledger's moves each worker knows, from its first task on.
+    moves_told: BTreeMap<WorkerId, usize>,
+>>>>>>> growth
 }
 
 impl Deployment {
     pub fn new(program: bytes::Bytes) -> Self {
+<<<<<<< main
         Self { program, payer: Payer::default(), opened: BTreeSet::new(), smallest_budget: None }
+||||||| base
+        Self { program, payer: Payer::default(), opened: BTreeSet::new() }
+=======
+        Self {
+            program,
+            payer: Payer::default(),
+            opened: BTreeSet::new(),
+            tree: Vec::new(),
+            moves_told: BTreeMap::new(),
+        }
+>>>>>>> growth
     }
 
     pub fn charge_to(&mut self, payer: Payer) {
@@ -50,16 +81,50 @@ impl Deployment {
         if self.opened.insert(worker) {
             let (program, payer) = (self.program.clone(), self.payer.clone());
             let owners = owners.cloned().unwrap_or_default();
+<<<<<<< main
             let smallest = || cx.workers.smallest_budget().unwrap_or_default();
             let smallest_budget = *self.smallest_budget.get_or_insert_with(smallest);
             cx.send(
                 worker,
                 Order::Open { term, program, recoverable, payer, owners, smallest_budget },
             );
+||||||| base
+            cx.send(worker, Order::Open { term, program, recoverable, payer, owners });
+=======
+            let places = places_on_route(self.tree.len());
+            self.tree.push(worker);
+            let route = route_through(cx, places.map(|place| (place, self.tree[place])));
+            cx.send(worker, Order::Open { term, program, recoverable, payer, owners, route });
+        }
+    }
+
+    /// Tells `worker` of those of all the query's `moves` that its manifests lack.
+    pub fn tell_moves(
+        &mut self,
+        cx: &mut Context<'_>,
+        worker: WorkerId,
+        query: QueryId,
+        moves: &[Move],
+    ) {
+        let told = self.moves_told.insert(worker, moves.len());
+        if let Some(told) = told.filter(|&told| told < moves.len()) {
+            cx.send(worker, Order::Moved { query, moves: moves[told..].to_vec() });
+>>>>>>> growth
         }
     }
 
     pub fn send_to_all(&self, cx: &mut Context<'_>, order: &Order) {
         self.opened.iter().for_each(|&worker| cx.send(worker, order.clone()));
     }
+}
+
+/// `places` are those of a worker and then of its ancestors. The ancestors that are unwell are left out.
+pub fn route_through(cx: &Context<'_>, places: impl Iterator<Item = (usize, WorkerId)>) -> Route {
+    let waypoints = places.enumerate().filter_map(|(generation, (place, id))| {
+        let worker = cx.workers.get(id)?;
+        let is_well = worker.takes_work() && worker.slowness.factor() < SLOWEST_ANCESTOR;
+        (generation == 0 || is_well)
+            .then(|| Waypoint { place, address: worker.hello.address.clone() })
+    });
+    waypoints.collect()
 }

@@ -9,6 +9,7 @@ use pivotwell_protocol::{
 };
 
 use crate::execution::Replayed;
+use crate::scan_task::ScanTask;
 use crate::trace::Trace;
 
 #[derive(Debug)]
@@ -61,6 +62,13 @@ pub enum Action {
         worker: WorkerId,
         order: Order,
     },
+    /// As [`Self::Send`], once the task's files have been named.
+    SendScan {
+        worker: WorkerId,
+        task: Box<ScanTask>,
+    },
+    /// Drop this on another thread, since that takes long.
+    Free(Box<dyn std::fmt::Debug + Send>),
     /// End this worker's stream.
     Disconnect {
         worker: WorkerId,

@@ -2,11 +2,24 @@
 //! commands to the workers.
 //!
 //! Each part of [`QueryExecution`] owns its state. The decisions that span several parts are in the
+<<<<<<< main
 //! modules beneath this one: placement, speculation, suspicion, recovery and takeover.
+||||||| base
+//! modules beneath this one: placement, speculation, recovery and takeover.
+=======
+//! modules beneath this one: placement, speculation, recovery, late holders and takeover.
+>>>>>>> growth
 
+<<<<<<< main
 mod outgrown;
+||||||| base
+=======
+mod late_holders;
+>>>>>>> growth
 mod placement;
+mod precautions;
 mod recovery;
+mod scratch;
 mod speculation;
 mod state;
 mod suspicion;
@@ -23,6 +36,7 @@ use pivotwell_protocol::{
 };
 
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
+use self::precautions::Precautions;
 use self::state::{QueryState, Standing};
 use self::suspicion::Suspicions;
 use self::takeover::Takeover;
@@ -39,11 +53,14 @@ use crate::missing::MissingFiles;
 use crate::poison::{self, Poison};
 use crate::release::{Page, PageState, Releases};
 use crate::restarts::Reliance;
+use crate::stalls::Stalls;
 use crate::trace::Trace;
 use crate::workers::Workers;
 
 /// A query whose client has read nothing for this long keeps no degraded worker from restarting.
 const LONGEST_UNREAD_PIN: Duration = Duration::from_secs(10);
+/// A ledger of more slices than this is not freed on the scheduling thread.
+const LARGE_LEDGER: usize = 1024;
 
 #[derive(Debug)]
 pub struct QueryExecution {
@@ -57,7 +74,15 @@ pub struct QueryExecution {
     takeover: Option<Takeover>,
     releases: Releases,
     exclusions: Exclusions,
+<<<<<<< main
     suspicions: Suspicions,
+||||||| base
+=======
+    stalls: Stalls,
+    /// It has made room on the disks, and starts no attempts.
+    is_suspended: bool,
+    precautions: Precautions,
+>>>>>>> growth
     poison: Poison,
     files: MissingFiles,
     totals: Totals,
@@ -66,6 +91,8 @@ pub struct QueryExecution {
     service: Duration,
     /// One more than the times that the query has started over.
     starts: u32,
+    /// Where the next search for stragglers begins.
+    next_to_examine: AttemptId,
 }
 
 /// What the scheduler may ask of a query.
@@ -133,11 +160,14 @@ impl QueryExecution {
         if self.journal.is_recoverable() && self.releases.has_page_on(worker) {
             return at_stake;
         }
+        let is_draining = workers.get(worker).is_some_and(|it| it.draining);
         match self.ledger.relies_on(worker) {
+            false if is_draining && self.would_miss(worker) => Reliance::Recomputable,
             false => Reliance::None,
             true if self.ledger.has_unrepeatable_on(worker) && !is_safe() => at_stake,
             true if self.planner.writes_files() => Reliance::Write,
             true if self.ledger.has_unrepeatable_on(worker) => Reliance::Precious,
+            true if is_draining && !self.would_miss(worker) => Reliance::None,
             true => Reliance::Recomputable,
         }
     }
@@ -160,13 +190,21 @@ impl QueryExecution {
             takeover: None,
             releases: Releases::default(),
             exclusions: Exclusions::default(),
+<<<<<<< main
             suspicions: Suspicions::default(),
+||||||| base
+=======
+            stalls: Stalls::default(),
+            is_suspended: false,
+            precautions: Precautions::default(),
+>>>>>>> growth
             poison: Poison::default(),
             files: MissingFiles::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
             trace: Box::default(),
             service: Duration::ZERO,
             starts: 1,
+            next_to_examine: AttemptId::default(),
         }
     }
 
@@ -250,15 +288,26 @@ impl QueryExecution {
     fn apply(&mut self, cx: &mut Context<'_>, entry: &Entry<'_>) {
         match *entry {
             Entry::Started => self.consult(cx, Planner::start),
+            Entry::LookupOutgrown => self.consult(cx, Planner::outgrow_lookup),
+            Entry::LookupNeedsFiles(ref keys) => {
+                self.consult(cx, |planner| planner.locate_keys(keys));
+            }
             Entry::StartedOver => self.void_all(cx),
             Entry::Counted { stage, slice, ref counts } => {
                 self.consult(cx, |planner| planner.progress(stage, slice, counts));
             }
+            Entry::Cut(stage) => self.consult(cx, |planner| planner.cut_more(stage)),
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
             }
+<<<<<<< main
             Entry::Spilled { stage, join, bytes } => {
                 self.consult(cx, |planner| planner.spilled(stage, join, bytes));
+||||||| base
+=======
+            Entry::Scattered(stage, join) => {
+                self.consult(cx, |planner| planner.scattered(stage, join));
+>>>>>>> growth
             }
             Entry::Committed { commit, ref address, ref finished } => {
                 self.committed(cx, commit, address, finished)
@@ -298,6 +347,10 @@ impl QueryExecution {
                         hints.for_each(|near| *near = takeover.current_id(*near));
                     }
                     self.ledger.add_stage(stage);
+                }
+                Command::Extend { stage, slices, uncut } => {
+                    self.journal.note_slices(&slices);
+                    self.ledger.extend_stage(stage, slices, uncut);
                 }
                 Command::Stop(stage) => {
                     let dismissed = self.ledger.retire(stage);
@@ -396,11 +449,15 @@ impl QueryExecution {
         let Some(&attempt) = self.ledger.attempts().get(&id) else { return };
         let finished = match outcome {
             Ok(finished) => finished,
+            Err(Failure::TooLarge) => return self.enter(cx, &Entry::LookupOutgrown),
+            Err(Failure::NeedsFiles(keys)) if !self.recomputes(id) => {
+                return self.enter(cx, &Entry::LookupNeedsFiles(keys));
+            }
             Err(failure) => return self.failed(cx, id, failure),
         };
         self.service += finished.counts.busy;
         let fragment = &self.ledger.stage(attempt.stage).stage.fragment;
-        let marks = fragment.joins().filter_map(|join| Some(join.marks.as_ref()?.exchange));
+        let marks = fragment.side_sinks().map(|sink| sink.exchange);
         if !finished
             .outputs
             .iter()
@@ -441,11 +498,23 @@ impl QueryExecution {
 
     fn commit(&mut self, cx: &mut Context<'_>, id: AttemptId, finished: &Finished) {
         let Some(&attempt) = self.ledger.attempts().get(&id) else { return };
+<<<<<<< main
         self.exclusions.note_commit();
+||||||| base
+=======
+        if self.ledger.is_stale_copy(&attempt, finished.outputs[0].size.rows) {
+            self.abandon(cx, id, DiscardReason::InputLost);
+            return;
+        }
+>>>>>>> growth
         self.poison.acquit(attempt.stage, attempt.slice);
         self.judge(cx, &attempt, &finished.counts);
         let address = cx.address_of(attempt.worker);
         self.trace.ended(cx.now, id, AttemptOutcome::Committed);
+        if let Some(holder) = self.ledger.first_holder(attempt.stage, attempt.slice) {
+            self.trace.expenses.recompute(attempt.stage, attempt.slice, holder);
+            self.totals.attempts_retried += 1;
+        }
         self.trace.expenses.committed(cx.now, id, finished.counts.scanned);
         if let Some((other_attempts, copied)) = self.ledger.commit_copy(id, &address) {
             self.enter(cx, &copied);
@@ -516,7 +585,10 @@ impl QueryExecution {
         self.deployment.send_to_all(cx, &order);
         self.trace.close(cx.now);
         let totals = self.totals();
-        let Self { state, planner, trace, .. } = self;
+        let Self { state, planner, trace, ledger, .. } = self;
+        if ledger.stages().values().map(|entry| entry.slices.len()).sum::<usize>() > LARGE_LEDGER {
+            cx.actions.push(Action::Free(Box::new(ledger)));
+        }
         let outcome = match state {
             QueryState::Ended(outcome) => outcome,
             _ => Err(Error::internal("a query was closed while it ran")),

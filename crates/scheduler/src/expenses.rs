@@ -95,6 +95,7 @@ struct WorkerExpenses {
 struct Undecided {
     attempt: Attempt,
     cpu: Duration,
+    scanned: Bytes,
     last_report: AttemptUsage,
 }
 
@@ -151,8 +152,8 @@ impl Expenses {
         self.workers.entry(attempt.worker).or_insert_with(new).attempts += 1;
         let stage = if self.stages.len() < MAX_STAGES { attempt.stage } else { LATER_STAGES };
         self.stages.entry(stage).or_default();
-        let (cpu, last_report) = Default::default();
-        self.undecided.insert(id, Undecided { attempt, cpu, last_report });
+        let (cpu, scanned, last_report) = Default::default();
+        self.undecided.insert(id, Undecided { attempt, cpu, scanned, last_report });
     }
 
     pub fn used(&mut self, worker: WorkerId, usage: Usage) {
@@ -176,7 +177,9 @@ impl Expenses {
 
     /// Returns the processor time in the report.
     fn used_by_attempt(&mut self, id: AttemptId, stage: StageId, usage: AttemptUsage) -> Duration {
-        self.costs.bytes_scanned += usage.scanned;
+        if self.awaited.get(&id) != Some(&DiscardReason::Outrun) {
+            self.costs.bytes_scanned += usage.scanned;
+        }
         if let Some(StageExpenses { steps, .. }) = self.stages.get_mut(&stage) {
             steps.resize(steps.len().max(usage.steps.len()), StepUsage::default());
             for (sum, step) in steps.iter_mut().zip(&usage.steps) {
@@ -188,6 +191,7 @@ impl Expenses {
         }
         let cpu = usage.steps.iter().map(|step| step.cpu).sum();
         if let Some(undecided) = self.undecided.get_mut(&id) {
+            undecided.scanned += usage.scanned;
             let restarted = usage.restarted.min(undecided.cpu + cpu);
             (undecided.cpu, undecided.last_report) = (undecided.cpu + cpu - restarted, usage);
             if !restarted.is_zero() {
@@ -209,7 +213,7 @@ impl Expenses {
 
     /// `scanned` is how many rows its scan put to its filters.
     pub fn committed(&mut self, now: Duration, id: AttemptId, scanned: Rows) {
-        let Some(Undecided { attempt, cpu, last_report }) = self.undecided.remove(&id) else {
+        let Some(Undecided { attempt, cpu, last_report, .. }) = self.undecided.remove(&id) else {
             return;
         };
         let yielded: Size = last_report.steps.iter().map(|step| step.output).sum();
@@ -232,7 +236,13 @@ impl Expenses {
     /// Has no effect on an attempt that has committed, or has been dismissed before.
     pub fn dismissed(&mut self, now: Duration, id: AttemptId, reason: DiscardReason) {
         use DiscardReason::{Outrun, WorkerSilent, WorkerSlow};
-        let Some(Undecided { attempt, cpu, .. }) = self.undecided.remove(&id) else { return };
+        let Some(Undecided { attempt, cpu, scanned, .. }) = self.undecided.remove(&id) else {
+            return;
+        };
+        // The winner of the race has scanned the same bytes, and they count once.
+        if reason == Outrun {
+            self.costs.bytes_scanned.0 = self.costs.bytes_scanned.0.saturating_sub(scanned.0);
+        }
         self.discard(reason, Discarded { attempts: 1, outputs: 0, cpu });
         // The slowest workers may never commit anything.
         if matches!(reason, Outrun | WorkerSilent | WorkerSlow) {

@@ -14,10 +14,10 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use pivotwell_planner::Stage;
+use pivotwell_planner::{PlannedSlice, Stage};
 use pivotwell_protocol::{
     Adaptation, AttemptId, Bytes, Checkpoint, Counts, Error, ExchangeId, Finished, JoinId, Rows,
-    Save, StageId, Totals, WorkerId,
+    Save, StageId, Totals, WantedKeys, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -34,6 +34,8 @@ pub enum Entry<'a> {
         slice: usize,
         counts: Cow<'a, Counts>,
     },
+    /// The planner was asked for more slices of a long scan.
+    Cut(StageId),
     Refused {
         join: JoinId,
         needed: Bytes,
@@ -67,12 +69,20 @@ pub enum Entry<'a> {
         digest: u64,
         attempts_retried: u64,
     },
+<<<<<<< main
     /// Some attempt has spilled, which may never commit or be counted.
     Spilled {
         stage: StageId,
         join: JoinId,
         bytes: Bytes,
     },
+||||||| base
+=======
+    LookupOutgrown,
+    /// A task of the stage could not do this join in place.
+    Scattered(StageId, JoinId),
+    LookupNeedsFiles(WantedKeys),
+>>>>>>> growth
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,7 +111,7 @@ pub struct Journal {
     checkpoints: Vec<Checkpoint>,
     /// Whether the query can be taken over. If not, only its pivots and totals are saved.
     recoverable: bool,
-    /// A hash of all stages launched so far, by which a replay is checked.
+    /// A hash of all stages and slices so far, by which a replay is checked.
     digest: u64,
     /// How many saves have been asked for, and how many are durable. The query's origin is number 0.
     asked: u32,
@@ -135,9 +145,17 @@ impl Journal {
     }
 
     pub fn note_launch(&mut self, stage: &Stage) {
+        self.add_to_digest(&stage.fragment);
+        self.note_slices(&stage.slices);
+    }
+
+    pub fn note_slices(&mut self, slices: &[PlannedSlice]) {
+        slices.iter().for_each(|planned| self.add_to_digest(&(&planned.slice, &planned.positions)));
+    }
+
+    fn add_to_digest(&mut self, described: &impl Serialize) {
         if self.recoverable {
-            let slices: Vec<_> = stage.slices.iter().map(|planned| &planned.slice).collect();
-            let described = postcard::to_stdvec(&(&stage.fragment, slices)).unwrap_or_default();
+            let described = postcard::to_stdvec(described).unwrap_or_default();
             self.digest = xxh3_64_with_seed(&described, self.digest);
         }
     }

@@ -7,8 +7,14 @@
 //! Other modules may read its entries, but only the ledger's own methods change them. What those
 //! methods keep true is listed in [`invariants`].
 
+<<<<<<< main
 mod hot_buckets;
+||||||| base
+=======
+mod extension;
+>>>>>>> growth
 mod invariants;
+mod lifetimes;
 mod losses;
 mod manifests;
 mod replicas;
@@ -19,19 +25,33 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_planner::{PlannedSlice, Relay, Stage};
+use pivotwell_planner::{PlannedSlice, Stage};
 use pivotwell_protocol::{
-    AttemptId, Bytes, Counts, ExchangeId, Finished, Join, JoinId, Layout, Piece, Rows, Size,
+    AttemptId, Bytes, Counts, ExchangeId, Finished, Join, JoinId, Layout, Move, Piece, Rows, Size,
     StageId, Step, WorkerId,
 };
 
+<<<<<<< main
 use self::hot_buckets::HotBuckets;
+||||||| base
+=======
+pub use self::lifetimes::DROPPED;
+use self::losses::FirstSource;
+>>>>>>> growth
 pub use self::losses::{Loss, Moved};
 use self::manifests::Published;
 pub use self::manifests::blocks_of;
+<<<<<<< main
 use self::replicas::Replica;
 pub use self::replicas::{copier_of, is_copier};
 use self::reserves::Reserves;
+||||||| base
+pub use self::replicas::is_copier;
+use self::replicas::{Replica, copier_of};
+=======
+pub use self::replicas::{Outputs, is_copier};
+use self::replicas::{Replica, copier_of};
+>>>>>>> growth
 use crate::journal::Commit;
 use crate::locality::Locality;
 
@@ -51,7 +71,17 @@ pub struct Ledger {
     attempts: BTreeMap<AttemptId, Attempt>,
     /// The stages that have slices waiting.
     wanting: BTreeSet<StageId>,
+<<<<<<< main
     reserves: Reserves,
+||||||| base
+=======
+    /// The committed slices that are running again, or waiting to, for a second source.
+    second_sources: BTreeMap<(StageId, usize), FirstSource>,
+    /// Each change of an output's source that running readers may follow, in order.
+    moves: Vec<Move>,
+    /// The slot time of all that each worker has committed.
+    work_on: BTreeMap<WorkerId, Duration>,
+>>>>>>> growth
     next_attempt: AttemptId,
     /// How many more changes of a slice's state may pass before the invariants are checked again.
     changes_until_check: usize,
@@ -61,6 +91,8 @@ pub struct Ledger {
 pub struct StageEntry {
     pub stage: Stage,
     pub slices: Vec<SliceEntry>,
+    /// Of the slices that it was launched with.
+    mean_rows: f64,
     pub waiting: BTreeSet<usize>,
     pub locality: Locality,
     pub reads: BTreeSet<ExchangeId>,
@@ -115,11 +147,22 @@ pub struct ExchangeEntry {
     pub outputs: Vec<OutputEntry>,
     /// The positions of the outputs that cannot be read at present.
     pub lost: BTreeSet<usize>,
+<<<<<<< main
     /// Those of them whose slices have not been reopened. Only these need anything done about them.
     pub unattended: BTreeSet<usize>,
+||||||| base
+=======
+    /// The lost positions whose slices may not have been reopened. Placement looks only at these, so
+    /// that recovery takes time linear in the loss.
+    unattended: BTreeSet<usize>,
+>>>>>>> growth
     /// Some of its outputs could come out differently if they were computed again.
     unrepeatable: bool,
-    /// The positions of such outputs that have rows, until their replicas are asked for.
+    /// Some of its outputs have had a replica.
+    has_replicas: bool,
+    /// Of all outputs, as first committed.
+    bytes: Bytes,
+    /// The positions of unrepeatable outputs that have rows, until their replicas are asked for.
     unreplicated: BTreeSet<usize>,
     /// The exchange may have been read while some of those outputs had no other worker to be copied to.
     went_without: bool,
@@ -132,8 +175,6 @@ pub struct ExchangeEntry {
     /// If a relay writes the exchange: how many of its outputs have yet to be written for the first
     /// time.
     pub unwritten: usize,
-    /// If a relay writes the exchange: `outputs` is this many lists in a row, each with the same rows.
-    pub copies: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -145,27 +186,46 @@ pub struct OutputEntry {
     /// Empty while the output is only a place that a relay has yet to fill.
     pub address: String,
     pub rows: Rows,
-    /// A second copy on another worker, which only unrepeatable outputs have.
+    /// A second copy on another worker.
     pub replica: Option<Replica>,
+    /// It has had a replica since its commit, so `attempt` may be a copier's.
+    pub was_copied: bool,
     /// Replicas that are not in use and may still exist, as on a worker that is only silent.
     pub standby: Vec<Replica>,
 }
+
+/// The ids above this one are copiers'.
+pub const LAST_PLANNED_STAGE: StageId = StageId(u32::MAX / 2);
 
 /// Attempts that can no longer commit. Their workers should stop them and drop what they wrote.
 pub type Dismissed = Vec<(AttemptId, WorkerId)>;
 
 impl OutputEntry {
+<<<<<<< main
     /// A copy on standby counts, since tasks that began with it are still reading it.
     fn is_on(&self, worker: WorkerId) -> bool {
         let mut copies = self.replica.iter().chain(&self.standby);
         self.holder == worker || copies.any(|it| it.holder == worker)
+||||||| base
+=======
+    /// Tells readers of the attempt `from` where the output is now.
+    fn moved(&self, exchange: ExchangeId, from: AttemptId) -> Move {
+        Move { exchange, from, to: self.attempt, holder: self.address.clone(), rows: self.rows }
+    }
+}
+
+impl SliceEntry {
+    fn new(planned: &PlannedSlice, mean_rows: f64) -> Self {
+        let weight = ((planned.rows + 1.0) / (mean_rows + 1.0)).max(LEAST_WEIGHT);
+        Self { weight, ..Self::default() }
+>>>>>>> growth
     }
 }
 
 impl StageEntry {
     /// Whether the planner follows the stage. It does not follow copiers and relays.
     pub fn is_planned(&self) -> bool {
-        self.copying.is_none() && self.stage.relay.is_none()
+        self.copying.is_none() && !self.stage.is_relay
     }
 
     pub fn is_result(&self) -> bool {
@@ -196,11 +256,22 @@ impl Ledger {
         &self.wanting
     }
 
+<<<<<<< main
     /// The first of them, or the first that is later than `after`. A lost worker can set thousands
     /// waiting, so it is looked up, and not walked to.
     pub fn next_wanting(&self, after: Option<StageId>) -> Option<StageId> {
         let from = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.wanting.range((from, Bound::Unbounded)).next().copied()
+||||||| base
+=======
+    pub fn moves(&self) -> &[Move] {
+        &self.moves
+    }
+
+    /// The slot time of all that `worker` has committed.
+    pub fn work_on(&self, worker: WorkerId) -> Duration {
+        self.work_on.get(&worker).copied().unwrap_or_default()
+>>>>>>> growth
     }
 
     pub fn add_stage(&mut self, stage: Stage) {
@@ -210,13 +281,10 @@ impl Ledger {
                 |piece| if let Piece::Blocks(blocks) = piece { Some(blocks) } else { None },
             );
         let mean = stage.slices.iter().map(|it| it.rows).sum::<f64>() / stage.slices.len() as f64;
-        let weigh = |planned: &PlannedSlice| SliceEntry {
-            weight: ((planned.rows + 1.0) / (mean + 1.0)).max(LEAST_WEIGHT),
-            ..SliceEntry::default()
-        };
         let mut entry = StageEntry {
             reads: sources.chain(stage.fragment.sides()).map(|blocks| blocks.exchange).collect(),
-            slices: stage.slices.iter().map(weigh).collect(),
+            slices: stage.slices.iter().map(|planned| SliceEntry::new(planned, mean)).collect(),
+            mean_rows: mean,
             waiting: (0..stage.slices.len()).collect(),
             locality: Locality::of(&stage),
             timing: Timing::default(),
@@ -234,10 +302,12 @@ impl Ledger {
     /// A relay's readers were cut before it ran, so its slices have their places from the start, and
     /// commit as a recomputation does.
     fn reserve_places(&mut self, entry: &mut StageEntry) {
-        let Some(Relay { copies }) = entry.stage.relay else { return };
+        if !entry.stage.is_relay {
+            return;
+        }
         let (stage, id) = (entry.stage.id, entry.stage.fragment.sink.exchange);
         let exchange = self.exchanges.entry(id).or_default();
-        (exchange.unwritten, exchange.copies) = (entry.slices.len(), copies);
+        exchange.unwritten = entry.slices.len();
         for (slice, reserved) in entry.slices.iter_mut().enumerate() {
             reserved.places = Some(vec![(id, slice)]);
             exchange.outputs.push(OutputEntry { stage, slice, ..OutputEntry::default() });
@@ -267,7 +337,7 @@ impl Ledger {
             self.exchanges.values().filter(|it| it.unrepeatable).flat_map(|it| &it.outputs);
         let makes = |attempt: &Attempt| {
             let entry = &self.stages[&attempt.stage];
-            attempt.worker == worker && entry.copying.is_some()
+            attempt.worker == worker && self.copies_unrepeatable(entry)
         };
         outputs.any(|output| output.rows.0 > 0 && output.is_on(worker))
             || self.attempts.values().any(makes)
@@ -320,6 +390,10 @@ impl Ledger {
         self.stages.entry(stage).and_modify(|stage| stage.timing.took += took);
     }
 
+    pub fn assign_stripes(&mut self, stage: StageId, workers: &mut crate::workers::Workers) {
+        self.stages.entry(stage).and_modify(|it| it.locality.assign_stripes(&it.stage, workers));
+    }
+
     /// Notes, for the stage's locality, that a slice is about to start `on` this worker.
     pub fn note_start(&mut self, stage: StageId, slice: usize, on: &Worker, now: Duration) {
         self.stages.entry(stage).and_modify(|entry| entry.locality.note_start(slice, on, now));
@@ -353,6 +427,9 @@ impl Ledger {
     fn set(&mut self, stage: StageId, slice: usize, state: SliceState) -> Dismissed {
         let Some(entry) = self.stages.get_mut(&stage) else { return Vec::new() };
         self.changes_until_check = self.changes_until_check.saturating_sub(1);
+        if matches!(state, SliceState::Committed { .. } | SliceState::Retired) {
+            self.second_sources.remove(&(stage, slice));
+        }
         entry.locality.set_waiting(slice, state == SliceState::Waiting);
         if state == SliceState::Waiting {
             entry.waiting.insert(slice)
@@ -424,6 +501,8 @@ impl Ledger {
         now: Duration,
     ) -> Option<(Dismissed, bool)> {
         let Attempt { stage, slice, worker, started_at } = self.attempts.remove(&id)?;
+        let is_second_source = self.second_sources.contains_key(&(stage, slice));
+        *self.work_on.entry(worker).or_default() += counts.busy;
         let other_attempts = self.set(stage, slice, SliceState::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
         entry.committed_on.insert(worker);
@@ -446,10 +525,20 @@ impl Ledger {
                 address: address.to_owned(),
                 rows: output.size.rows,
                 replica: None,
+                was_copied: false,
                 standby: Vec::new(),
             };
+<<<<<<< main
             exchange.published = Published::default();
             exchange.hot_buckets.add(worker, output);
+||||||| base
+            exchange.published = Published::default();
+=======
+            match is_second_source {
+                true => exchange.published.amend(),
+                false => exchange.published = Published::default(),
+            }
+>>>>>>> growth
             let place = places.iter().find(|place| place.0 == output.exchange).map(|place| place.1);
             if !entry.stage.repeats(output.exchange) {
                 exchange.unrepeatable = true;
@@ -462,11 +551,22 @@ impl Ledger {
                     exchange.siblings.entry(other).or_default().insert(stage);
                 }
             }
+            if place.is_none_or(|position| exchange.outputs[position].address.is_empty()) {
+                exchange.bytes += output.size.bytes;
+            }
             if let Some(position) = place {
                 let before = std::mem::replace(&mut exchange.outputs[position], committed);
                 exchange.unwritten -= usize::from(before.address.is_empty());
                 exchange.lost.remove(&position);
+<<<<<<< main
                 exchange.unattended.remove(&position);
+||||||| base
+=======
+                if is_second_source {
+                    let moved = exchange.outputs[position].moved(output.exchange, before.attempt);
+                    self.moves.push(moved);
+                }
+>>>>>>> growth
             } else {
                 places.push((output.exchange, exchange.outputs.len()));
                 exchange.outputs.push(committed);
@@ -480,7 +580,7 @@ impl Ledger {
     pub fn grow(&mut self, exchange: ExchangeId, growth: Size, limit: Bytes) {
         let mut relays = Vec::new();
         for entry in self.stages.values_mut().filter(|entry| entry.reads.contains(&exchange)) {
-            relays.extend(entry.stage.relay.map(|_| entry.stage.fragment.sink.exchange));
+            relays.extend(entry.stage.is_relay.then_some(entry.stage.fragment.sink.exchange));
             for step in &mut Arc::make_mut(&mut entry.stage.fragment).steps {
                 let Step::Join(Join { id, build, .. }) = step else { continue };
                 if build.side.iter().any(|blocks| blocks.exchange == exchange) {
@@ -496,8 +596,8 @@ impl Ledger {
 
     /// Voids everything, committed or not.
     pub fn clear(&mut self) -> Dismissed {
-        let old =
-            std::mem::replace(self, Self { next_attempt: self.next_attempt, ..Self::default() });
+        let (next_attempt, moves) = (self.next_attempt, std::mem::take(&mut self.moves));
+        let old = std::mem::replace(self, Self { next_attempt, moves, ..Self::default() });
         let outputs = old.exchanges.values().flat_map(|exchange| &exchange.outputs);
         let running = old.attempts.iter().map(|(&id, attempt)| (id, attempt.worker));
         let committed = outputs.map(|output| (output.attempt, output.holder));
@@ -519,6 +619,7 @@ impl Ledger {
 
     /// Retires the slices of a stage that have never committed, and those of its relays.
     pub fn retire(&mut self, stage: StageId) -> Dismissed {
+        self.extend_stage(stage, Vec::new(), 0);
         let Some(entry) = self.stages.get(&stage) else { return Vec::new() };
         let relays: Vec<_> = entry.reads.iter().filter_map(|&id| self.relay_of(id)).collect();
         let uncommitted = self.uncommitted(stage).into_iter();
@@ -542,7 +643,7 @@ impl Ledger {
 
     fn relay_of(&self, exchange: ExchangeId) -> Option<StageId> {
         let writer = self.exchanges.get(&exchange)?.outputs.first()?.stage;
-        self.stages[&writer].stage.relay.map(|_| writer)
+        self.stages[&writer].stage.is_relay.then_some(writer)
     }
 
     fn uncommitted(&self, stage: StageId) -> Vec<usize> {
@@ -567,7 +668,7 @@ mod tests {
     use super::*;
 
     /// Stage `id` reads the exchange of that number, and writes the next.
-    pub(super) fn stage(id: u32, relay: Option<Relay>) -> Stage {
+    pub(super) fn stage(id: u32, is_relay: bool) -> Stage {
         let (exchange, layout) = (ExchangeId(id + 1), Layout::Hashed(vec![]));
         let sink = Sink { exchange, columns: vec![], layout, sketch: vec![] };
         let source = Source::Exchange { columns: vec![] };
@@ -576,23 +677,30 @@ mod tests {
         let slice =
             pivotwell_protocol::Slice { pieces: vec![Piece::Blocks(blocks)], buckets: ALL_BUCKETS };
         Stage {
+            build_tables: Default::default(),
             id: StageId(id),
             version: PlanVersion(1),
             fragment: Arc::new(Fragment { source, steps: vec![], sink, multiways: vec![] }),
-            slices: vec![PlannedSlice { slice, near: None, rows: 0.0 }],
+            slices: vec![PlannedSlice {
+                slice,
+                positions: Default::default(),
+                near: None,
+                rows: 0.0,
+            }],
+            scan: None,
             usual: Duration::ZERO,
             ordered: false,
             repeatable: true,
             steady_marks: false,
             owns_source: false,
-            relay,
+            is_relay,
         }
     }
 
     #[test]
     fn r10_relays_stop_with_their_reader_until_it_needs_them_again() {
-        let (mut ledger, relay) = (Ledger::default(), Some(Relay { copies: 1 }));
-        for stage in [stage(0, relay), stage(1, relay), stage(2, None)] {
+        let mut ledger = Ledger::default();
+        for stage in [stage(0, true), stage(1, true), stage(2, false)] {
             ledger.add_stage(stage);
         }
         ledger.retire(StageId(2));

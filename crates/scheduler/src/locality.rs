@@ -4,17 +4,20 @@
 //! that is read from afar costs its holder much of what scanning it would. So a slow holder's files
 //! are scanned by their other holders from the start, and not by everybody at the end.
 
+mod candidates;
+
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::ops::Range;
 use std::time::Duration;
 
-use pivotwell_planner::Stage;
-use pivotwell_protocol::{DiskId, Piece, Slice, Task, WorkerId};
+use pivotwell_planner::{PlannedSlice, Stage, StageScan};
+use pivotwell_protocol::{DiskId, WorkerId};
 
-use crate::ledger::{Attempt, Ledger, SliceState, StageEntry};
-
+use self::candidates::Candidates;
 use crate::context::Context;
-use crate::workers::Worker;
+use crate::ledger::{Attempt, Ledger, SliceState, StageEntry};
+use crate::workers::{Worker, Workers};
 
 /// How far down a stage's waiting slices to look for one whose input a free worker holds.
 pub const LOOKAHEAD: usize = 64;
@@ -25,6 +28,18 @@ const LOCALITY_TIMEOUT: Duration = Duration::from_millis(30);
 const SAMPLE: usize = 16;
 /// A worker puts its own slices off for a holder who has more than this many more. Less is chance.
 const FAR_BEHIND: u32 = 2;
+/// The holders of so many of its files tell where a slice lies.
+const FILES_ASKED: u64 = 3;
+/// A long scan keeps so many slices waiting for each worker. While a worker is idle for want of one
+/// that it holds, it is cut further, up to the second number.
+const SLICES_AHEAD: usize = 3;
+const MOST_SLICES_AHEAD: usize = 32;
+
+/// What to do next for a stage that has slices waiting.
+pub enum Choice {
+    Run(usize, WorkerId),
+    CutMore,
+}
 
 /// Where the slices of one stage lie.
 #[derive(Debug, Default)]
@@ -35,19 +50,49 @@ pub struct Locality {
     waiting: BTreeSet<(DiskId, usize, usize)>,
     /// For each disk, how many waiting slices have it as their first choice.
     backlog: BTreeMap<DiskId, u32>,
+    /// The same, in the order of those counts.
+    by_backlog: BTreeSet<(u32, DiskId)>,
+    candidates: RefCell<Candidates>,
     taken_at: Option<Duration>,
+    /// The disks are where the slices of a load should be written, and hold none of their input.
+    is_load: bool,
 }
 
 impl Locality {
     /// All slices are waiting.
     pub fn of(stage: &Stage) -> Self {
-        let disks: Vec<_> = stage.slices.iter().map(|planned| disks_of(&planned.slice)).collect();
-        if disks.iter().all(Vec::is_empty) {
-            return Self::default();
-        }
-        let mut locality = Self { disks, ..Self::default() };
-        (0..stage.slices.len()).for_each(|slice| locality.set_waiting(slice, true));
+        let mut locality = Self::default();
+        locality.extend(stage, 0..stage.slices.len());
         locality
+    }
+
+    /// The stage's last `slices` are new, and waiting.
+    pub fn extend(&mut self, stage: &Stage, slices: Range<usize>) {
+        let Some(scan) = &stage.scan else { return };
+        let disks = stage.slices[slices.clone()].iter().map(|planned| disks_of(scan, planned));
+        let disks: Vec<_> = disks.collect();
+        if self.matters() || !disks.iter().all(Vec::is_empty) {
+            self.disks.resize(slices.start, Vec::new());
+            self.disks.extend(disks);
+            slices.for_each(|slice| self.set_waiting(slice, true));
+        }
+    }
+
+    /// Gives each slice of a load the disk of its stripe. The first call must come before any starts.
+    pub fn assign_stripes(&mut self, stage: &Stage, workers: &mut Workers) {
+        let is_due = |scan: &&StageScan| !scan.stripes.is_empty() && !self.matters();
+        let Some(scan) = stage.scan.as_ref().filter(is_due) else { return };
+        let ring = workers.ring_for_load();
+        let disks = scan.stripes.iter().map(|stripe| ring.get(stripe.disk_among(ring.len())));
+        self.disks = disks.map(|disk| Vec::from_iter(disk.copied())).collect();
+        self.is_load = true;
+        (0..self.disks.len()).for_each(|slice| self.set_waiting(slice, true));
+    }
+
+    /// Of a slice of a load: the disk that its files belong on, whichever worker writes them.
+    pub fn home_of(&self, slice: usize, workers: &Workers) -> Option<DiskId> {
+        let disk = *self.disks.get(slice).filter(|_| self.is_load)?.first()?;
+        workers.with_disk(disk)?.1.takes_work().then_some(disk)
     }
 
     pub fn matters(&self) -> bool {
@@ -62,7 +107,12 @@ impl Locality {
             };
             if changed && choice == 0 {
                 let backlog = self.backlog.entry(disk).or_default();
+                self.by_backlog.remove(&(*backlog, disk));
                 *backlog = if waiting { *backlog + 1 } else { *backlog - 1 };
+                self.by_backlog.extend((*backlog > 0).then_some((*backlog, disk)));
+            }
+            if changed && waiting {
+                self.candidates.get_mut().add(disk);
             }
         }
     }
@@ -71,6 +121,18 @@ impl Locality {
         if self.disks.get(slice).is_some_and(|disks| disks.contains(&worker.hello.disk.id)) {
             self.taken_at = Some(now);
         }
+    }
+
+    /// Each disk that has a waiting slice, once.
+    fn holders(&self) -> impl Iterator<Item = DiskId> {
+        let next = |&disk: &DiskId| Some(self.waiting.range((disk, usize::MAX, 0)..).next()?.0);
+        std::iter::successors(self.waiting.first().map(|it| it.0), next)
+    }
+
+    /// The next slice of the disk that has the most waiting.
+    fn furthest_behind(&self) -> Option<usize> {
+        let &(_, disk) = self.by_backlog.last()?;
+        Some(self.waiting.range((disk, 0, 0)..).next()?.2)
     }
 
     /// The next of the worker's own slices, or else of the fellow holder who is further behind.
@@ -96,36 +158,55 @@ impl Locality {
 }
 
 impl StageEntry {
+    /// Whether more of a long scan must be cut before a slice starts, so that each worker can likely
+    /// find one of its own files among those that wait. This also keeps one waiting: a stage with none
+    /// gets no turn here, and is extended only once all its slices have committed.
+    pub fn is_short_of_slices(&self, takers: usize) -> bool {
+        self.stage.uncut() > 0 && self.waiting.len() < SLICES_AHEAD * takers
+    }
+
     /// `free` is the worker that would be chosen if it did not matter where the files are.
     pub fn choose_holder(
         &self,
         cx: &Context<'_>,
         free: WorkerId,
+        takers: usize,
         wanted: impl Fn(WorkerId, &Worker) -> bool,
         has_room: impl Fn(&Worker) -> bool,
-    ) -> Option<(usize, WorkerId)> {
+    ) -> Option<Choice> {
         let locality = &self.locality;
-        for (id, worker) in cx.workers.by_load().take(LOOKAHEAD) {
-            if has_room(worker)
-                && wanted(id, worker)
-                && let Some(slice) = locality.waiting_on(cx, worker, self.is_result())
-            {
-                return Some((slice, id));
-            }
+        let slice_for = |id, worker: &Worker| {
+            let is_able = has_room(worker) && wanted(id, worker);
+            is_able.then(|| locality.waiting_on(cx, worker, self.is_result()))?
+        };
+        let is_small = cx.workers.count() <= LOOKAHEAD;
+        let found = match is_small {
+            true => cx.workers.by_load().find_map(|(id, it)| Some((slice_for(id, it)?, id))),
+            false => locality.candidates.borrow_mut().search(cx, locality.holders(), slice_for),
+        };
+        if let Some((slice, holder)) = found {
+            return Some(Choice::Run(slice, holder));
         }
-        for &slice in self.waiting.iter().take(LOOKAHEAD) {
-            let holders = locality.disks[slice].iter().filter_map(|&it| cx.workers.with_disk(it));
+        let has_no_holder = |&&slice: &&usize| {
             let mut holders =
-                holders.filter(|&(id, it)| wanted(id, it) && it.takes_work()).peekable();
-            if holders.peek().is_none() {
-                return Some((slice, free));
-            }
-            if let Some((id, _)) = holders.find(|(_, worker)| has_room(worker)) {
-                return Some((slice, id));
-            }
+                locality.disks[slice].iter().filter_map(|&it| cx.workers.with_disk(it));
+            !holders.any(|(id, it)| wanted(id, it) && it.takes_work())
+        };
+        if let Some(&slice) = self.waiting.iter().take(LOOKAHEAD).find(has_no_holder) {
+            return Some(Choice::Run(slice, free));
+        }
+        let is_idle = cx.workers.get(free).is_some_and(Worker::is_idle);
+        let may_cut = self.stage.uncut() > 0 && self.waiting.len() < MOST_SLICES_AHEAD * takers;
+        if is_idle && may_cut && !self.is_result() {
+            return Some(Choice::CutMore);
         }
         let overdue = locality.taken_at.is_none_or(|at| cx.now >= at + LOCALITY_TIMEOUT);
-        self.waiting.first().filter(|_| overdue).map(|&slice| (slice, free))
+        let slice = match locality.is_load {
+            // A slice of a load runs as fast anywhere, so no slot stays idle for its sake.
+            true => locality.furthest_behind().filter(|_| is_idle),
+            false => self.waiting.first().copied().filter(|_| overdue),
+        };
+        Some(Choice::Run(slice?, free))
     }
 }
 
@@ -141,35 +222,28 @@ impl Ledger {
         holders.filter(|(_, worker)| worker.takes_work())
     }
 
-    /// Has a task ask for the files that its worker lacks where they will come soonest. The worker
-    /// that it races is asked last.
-    pub fn order_holders(&self, cx: &Context<'_>, task: &mut Task, attempt: &Attempt) {
+    /// The worker that an attempt which has just begun races, or makes a second source for.
+    pub fn raced_by(&self, attempt: &Attempt) -> Option<WorkerId> {
         let raced = match &self.slice(attempt.stage, attempt.slice).state {
             SliceState::Running { attempts } => Some(self.attempts()[&attempts[0]].worker),
             _ => None,
         };
-        let delay = |disk| {
-            let active = cx.workers.with_disk(disk).filter(|(_, worker)| worker.takes_work());
-            active.map_or((true, u64::MAX), |(id, it)| (Some(id) == raced, it.slowness.class()))
-        };
-        let own = cx.workers.get(attempt.worker).map(|worker| worker.hello.disk.id);
-        for piece in &mut task.slice.pieces {
-            if let Piece::Rows(rows) = piece
-                && rows.file.stored.as_ref().is_some_and(|stored| {
-                    stored.holders.iter().all(|holder| Some(holder.disk) != own)
-                })
-                && let Some(stored) = &mut Arc::make_mut(&mut rows.file).stored
-            {
-                stored.holders.sort_by_key(|holder| delay(holder.disk));
-            }
-        }
+        self.first_holder(attempt.stage, attempt.slice).or(raced)
     }
 }
 
-fn disks_of(slice: &Slice) -> Vec<DiskId> {
+/// Of a slice that has many files, it asks only a few that are evenly spaced.
+fn disks_of(scan: &StageScan, PlannedSlice { positions, .. }: &PlannedSlice) -> Vec<DiskId> {
+    let has_many = positions.ranges().len() > FILES_ASKED as usize
+        || scan.table.files().pieces(positions.ranges()).nth(FILES_ASKED as usize).is_some();
+    let spaced = (0..FILES_ASKED)
+        .filter_map(|at| positions.nth((2 * at + 1) * (positions.len() / (2 * FILES_ASKED))));
+    let asked: Vec<_> = match has_many {
+        true => spaced.map(|position| position..position + 1).collect(),
+        false => positions.ranges().collect(),
+    };
     let (mut all_rows, mut held) = (0, BTreeMap::<DiskId, (u64, usize)>::new());
-    for piece in &slice.pieces {
-        let Piece::Rows(piece) = piece else { continue };
+    for piece in scan.files(asked.into_iter()) {
         let rows = piece.rows.end - piece.rows.start;
         all_rows += rows;
         for (choice, holder) in piece.file.stored.iter().flat_map(|it| &it.holders).enumerate() {

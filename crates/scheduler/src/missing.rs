@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_protocol::{Error, FileId, Holder, Piece, QueryId, Result, SqlState, StageId, Task};
+use pivotwell_protocol::{Error, FileId, Holder, QueryId, Result, SqlState, StageId};
 
 use crate::context::Context;
 use crate::event::{Action, Location};
@@ -19,8 +19,6 @@ use crate::ledger::{Attempt, Ledger, SliceState};
 
 /// From the first read that meets silence to the query's error, if no holder is waited for.
 const TIME_TO_FAIL: Duration = Duration::from_secs(10);
-/// From the first failed read, while any holder does not answer.
-const TIME_FOR_A_HOLDER: Duration = Duration::from_secs(45);
 /// A lookup begins this long before the error, since one under way may miss that a cut has healed.
 const TIME_FOR_LAST_LOOKUP: Duration = Duration::from_millis(500);
 /// What a read takes to fail beyond its timeout, since it also tries detours.
@@ -33,7 +31,7 @@ const TIME_BETWEEN_LOOKUPS: Duration = Duration::from_millis(500);
 pub struct MissingFiles {
     missing: BTreeMap<FileId, Missing>,
     /// The disks that have since said that they have a good copy.
-    found: BTreeMap<FileId, Vec<Arc<Holder>>>,
+    found: Arc<BTreeMap<FileId, Vec<Arc<Holder>>>>,
     /// How many of its [`Action::Locate`] are unanswered.
     lookups: usize,
 }
@@ -47,7 +45,8 @@ struct Missing {
     /// Until then the slice is also just tried again, since its worker may reach a disk that the
     /// coordinator does not.
     retry_until: Duration,
-    missed_at: Duration,
+    /// While any holder does not answer.
+    wait_until: Duration,
     /// Unless it waits for a holder.
     fail_at: Duration,
     /// Until a lookup has found that none is silent.
@@ -63,7 +62,7 @@ struct Missing {
 impl Missing {
     fn deadline(&self) -> Duration {
         match self.awaits_a_holder {
-            true => self.missed_at + TIME_FOR_A_HOLDER + TIME_FOR_LAST_LOOKUP,
+            true => self.wait_until + TIME_FOR_LAST_LOOKUP,
             false => self.fail_at,
         }
     }
@@ -91,7 +90,7 @@ impl MissingFiles {
     /// Does not hold against the disks a time during which the coordinator was not asking.
     pub fn forgive(&mut self, lapse: Duration) {
         for missing in self.missing.values_mut() {
-            missing.missed_at += lapse;
+            missing.wait_until += lapse;
             missing.fail_at += lapse;
             missing.last_lookup_at = None;
         }
@@ -101,16 +100,8 @@ impl MissingFiles {
         self.found.contains_key(&file)
     }
 
-    /// Tells a task of the copies that have been found.
-    pub fn redirect(&self, task: &mut Task) {
-        for piece in task.slice.pieces.iter_mut().filter(|_| !self.found.is_empty()) {
-            if let Piece::Rows(rows) = piece
-                && let Some(found) = rows.file.stored.as_ref().and_then(|it| self.found.get(&it.id))
-                && let Some(stored) = &mut Arc::make_mut(&mut rows.file).stored
-            {
-                stored.holders.clone_from(found);
-            }
-        }
+    pub fn found(&self) -> Arc<BTreeMap<FileId, Vec<Arc<Holder>>>> {
+        self.found.clone()
     }
 
     /// `attempt` could read no copy of `file`.
@@ -126,7 +117,7 @@ impl MissingFiles {
                 stage,
                 slice,
                 retry_until: cx.now + left.saturating_sub(failing + TIME_BETWEEN_LOOKUPS),
-                missed_at: cx.now,
+                wait_until: cx.now + cx.reboot_wait,
                 fail_at: cx.now + LEAST_TIME_TO_LOCATE.max(left - left / 8),
                 awaits_a_holder: true,
                 is_lost: false,
@@ -183,7 +174,7 @@ impl MissingFiles {
             match location {
                 Location::On(holders) => {
                     self.missing.remove(&file);
-                    self.found.insert(file, holders);
+                    Arc::make_mut(&mut self.found).insert(file, holders);
                     continue;
                 }
                 _ if missing.locate_at.is_none() => continue,

@@ -24,7 +24,7 @@ const WINDOW: Bytes = Bytes::mib(32);
 /// A fast client must not run out of rows while a slice is made, so the window widens by what it
 /// reads in this time, up to the widest.
 const LEAD: Duration = Duration::from_secs(1);
-const WIDEST_WINDOW: Bytes = Bytes::mib(256);
+pub const WIDEST_WINDOW: Bytes = Bytes::mib(256);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Page {
@@ -230,6 +230,15 @@ impl Releases {
     /// The client has this many rows, so workers may drop those pages. Any marks that the same
     /// attempts wrote must stay.
     pub fn consume(&mut self, cx: &mut Context<'_>, query: QueryId, rows: Rows, ledger: &Ledger) {
+<<<<<<< main
+||||||| base
+        let results = ledger.stages().values().filter(|entry| entry.is_result());
+        let marked =
+            results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
+=======
+        let results = ledger.stages().values().filter(|entry| entry.is_result());
+        let marked = results.flat_map(|entry| entry.stage.fragment.side_sinks()).next().is_some();
+>>>>>>> growth
         while let Some(had) = self.unconsumed.pop_front_if(|it| it.through <= rows) {
             self.consumed = had.through;
             self.consumed_bytes += had.page.size.bytes;

@@ -1,5 +1,7 @@
 //! The state machine over all queries: it routes events, admits queries and shares out the slots.
 
+mod scratch;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -9,22 +11,33 @@ use std::time::Duration;
 use pivotwell_planner::Capacity;
 use pivotwell_protocol::profile::{DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
+<<<<<<< main
     Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, Wear, WorkerId,
+||||||| base
+    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, WorkerId,
+=======
+    Error, Failure, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits,
+    WorkerId,
+>>>>>>> growth
 };
 
+use self::scratch::ScratchSpace;
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::context::Context;
+use crate::due::DueOrders;
 use crate::event::{Action, Event};
 use crate::execution::{Placing, QueryExecution, WORKERS_CONSIDERED};
 use crate::poison;
 use crate::restarts::{self, Reliance, Restarts};
 use crate::shares::Shares;
-use crate::workers::{Review, Worker, Workers};
+use crate::workers::{Worker, Workers};
 
 /// A gap between two steps that means the coordinator itself stood still.
 const OWN_LAPSE: Duration = Duration::from_millis(300);
 /// Room that so many queries have turned down is not offered to the rest before the next tick.
 const MOST_OFFERS: usize = 8;
+/// About half a millisecond.
+const EFFORT_A_STEP: usize = 64;
 /// A query whose client has read nothing for this long gives up its place.
 const PARKED_AFTER: Duration = Duration::from_millis(200);
 
@@ -38,7 +51,9 @@ pub struct Scheduler {
     wanting: BTreeSet<QueryId>,
     admission: Admission,
     shares: Shares,
+    due_orders: DueOrders,
     restarts: Restarts,
+    scratch: ScratchSpace,
     /// By name, the workers that must hand a replica of the catalog over before they leave.
     catalog_replicas: BTreeSet<String>,
     /// The names of the workers that last went without a drain. They may be back.
@@ -46,6 +61,8 @@ pub struct Scheduler {
     now: Duration,
     /// When there last was an active worker, or nothing to wait for one.
     served_at: Duration,
+    /// What the current step has spent on placing, as in [`Placing::effort`].
+    effort: usize,
 }
 
 impl Scheduler {
@@ -59,9 +76,33 @@ impl Scheduler {
         self.step_all(now, [event])
     }
 
+    /// As [`Self::step_briefly`], but fills all the slots that it can, and names all files.
+    pub fn step_all(
+        &mut self,
+        now: Duration,
+        events: impl IntoIterator<Item = Event>,
+    ) -> Vec<Action> {
+        let mut actions = self.step_briefly(now, events);
+        while self.has_more_to_place() {
+            actions.extend(self.step_briefly(now, []));
+        }
+        let named = actions.into_iter().map(|action| match action {
+            Action::SendScan { worker, task } => Action::Send { worker, order: task.into_order() },
+            other => other,
+        });
+        named.collect()
+    }
+
+    /// Whether the last step ran out of effort. Any next step goes on from there, even one with no event.
+    pub fn has_more_to_place(&self) -> bool {
+        self.effort >= EFFORT_A_STEP
+    }
+
     /// Takes events that have queued up, and shares out the slots once for all of them. That is most
     /// of a step's cost, so the further behind a caller is, the faster it catches up.
-    pub fn step_all(
+    ///
+    /// It starts only a few dozen attempts, so that other queries' events can come between.
+    pub fn step_briefly(
         &mut self,
         now: Duration,
         events: impl IntoIterator<Item = Event>,
@@ -72,7 +113,8 @@ impl Scheduler {
             self.served_at = now.min(self.served_at + lapse);
             self.running.values_mut().for_each(|execution| execution.forgive(lapse));
         }
-        let (mut actions, mut quiet) = (Vec::new(), true);
+        let (mut actions, mut quiet) = (Vec::new(), !self.has_more_to_place());
+        self.effort = 0;
         for event in events {
             quiet &=
                 matches!(event, Event::Tick | Event::Reported { report: Report::Heartbeat(_), .. });
@@ -108,6 +150,14 @@ impl Scheduler {
 
     pub fn set_user_limits(&mut self, for_all: UserLimits, by_user: BTreeMap<String, UserLimits>) {
         self.admission.set_user_limits(for_all, by_user);
+    }
+
+    /// Fails if a new query of `user` would be refused at once.
+    pub fn check_room_for(&self, user: &str) -> Result<(), Error> {
+        match self.admission.would_refuse(user, &self.limits) {
+            true => Err(self.limits.refusal()),
+            false => Ok(()),
+        }
     }
 
     pub fn limits_of(&self, user: &str) -> UserLimits {
@@ -227,11 +277,18 @@ impl Scheduler {
     }
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
+<<<<<<< main
         let absence = self.workers.hear(worker, self.now);
         if let Some(lost) = absence.lost_to_stalls {
             self.with_each_query(actions, |execution, cx| execution.weigh_stalls(cx, worker, lost));
         }
         if absence.was_silent {
+||||||| base
+        if self.workers.hear(worker, self.now) {
+            self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
+=======
+        if self.workers.hear(worker, self.now) {
+>>>>>>> growth
             self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
         }
         match report {
@@ -244,27 +301,32 @@ impl Scheduler {
                     worker.running_for_others = heartbeat.running_for_others;
                     (worker.wear, worker.stalled) = (heartbeat.wear, heartbeat.stalled);
                     worker.pinned = heartbeat.pinned;
+                    worker.scratch = heartbeat.scratch;
                     worker.memory_peak = heartbeat.memory_peak;
                     worker.memory_resident = heartbeat.memory_resident;
                 });
                 let probes = self.workers.note_links(worker, &heartbeat.links).into_iter();
                 actions.extend(probes.map(|(worker, order)| Action::Send { worker, order }));
+                let sent = heartbeat.usage.iter().map(|(_, usage)| usage.traffic.sent).sum();
+                self.workers.note_reads(worker, &heartbeat.stalled_readers, sent, now);
                 for (query, usage) in heartbeat.usage {
                     self.with_query(query, actions, |execution, cx| {
                         execution.used(cx, worker, usage)
                     });
                 }
                 for (query, error) in heartbeat.evicted {
-                    self.with_query(query, actions, |execution, _| execution.fail(error));
+                    self.disk_full(worker, (query, None), error, actions);
                 }
-                for (query, holder) in &heartbeat.slow_sources {
-                    self.with_query(*query, actions, |execution, cx| {
-                        execution.complain(cx, worker, holder)
+                for reader in &heartbeat.stalled_readers {
+                    self.with_query(reader.query, actions, |execution, cx| {
+                        execution.reader_stalled(cx, worker, reader)
                     });
                 }
-                for (query, attempt, counts) in &heartbeat.running {
-                    self.with_query(*query, actions, |execution, cx| {
-                        execution.progress(cx, *attempt, counts)
+                for running in heartbeat.running.chunk_by(|a, b| a.0 == b.0) {
+                    self.with_query(running[0].0, actions, |execution, cx| {
+                        running
+                            .iter()
+                            .for_each(|(_, id, counts)| execution.progress(cx, *id, counts))
                     });
                 }
             }
@@ -272,6 +334,11 @@ impl Scheduler {
                 if self.workers.update(worker, |worker| worker.running.remove(&(query, attempt)))
                     == Some(true)
                 {
+                    if let Err(Failure::Query(error)) = &outcome
+                        && error.state == SqlState::DISK_FULL
+                    {
+                        self.disk_full(worker, (query, Some(attempt)), error.clone(), actions);
+                    }
                     let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
                     self.with_query(query, actions, |execution, cx| {
                         execution.used(cx, worker, *usage);
@@ -325,13 +392,19 @@ impl Scheduler {
     }
 
     fn remove_worker(&mut self, worker: WorkerId, actions: &mut Vec<Action>) {
+<<<<<<< main
         if let Some(Worker { hello, draining, .. }) = self.workers.remove(worker) {
             match draining {
                 true => self.vanished.remove(&hello.name),
                 false => self.vanished.insert(hello.name),
             };
+||||||| base
+        if self.workers.remove(worker).is_some() {
+=======
+        if self.workers.remove(worker, self.now).is_some() {
+>>>>>>> growth
             actions.push(Action::Disconnect { worker });
-            self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
+            self.with_each_query(actions, |execution, cx| execution.worker_left(cx, worker));
         }
     }
 
@@ -368,11 +441,22 @@ impl Scheduler {
     }
 
     fn tick(&mut self, actions: &mut Vec<Action>) {
+<<<<<<< main
         let (silent, dead) = self.workers.overdue(self.now);
         for worker in silent {
             self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
         }
+||||||| base
+        let (silent, dead) = self.workers.overdue(self.now);
+        for worker in silent {
+            self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
+        }
+=======
+        let dead = self.workers.overdue(self.now);
+>>>>>>> growth
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
+        let awaits = self.workers.orders_to_await(self.now).into_iter();
+        actions.extend(awaits.map(|(worker, order)| Action::Send { worker, order }));
         self.restart_degraded(actions);
         self.dismiss_drained(actions);
         self.workers.end_rests(self.now);
@@ -382,38 +466,46 @@ impl Scheduler {
         }
         if self.workers.slots() > 0 || self.running.is_empty() {
             self.served_at = self.now;
-        } else if self.now - self.served_at > self.limits.without_workers {
-            let message = format!(
-                "no worker has been active for {} s",
-                self.limits.without_workers.as_secs()
-            );
+        } else if self.now - self.served_at > self.limits.reboot_wait {
+            let message =
+                format!("no worker has been active for {} s", self.limits.reboot_wait.as_secs());
             let error = Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
                 .with_hint("Start a worker, and look at system.workers.");
             self.with_each_query(actions, |execution, _| execution.fail(error.clone()));
         }
+<<<<<<< main
         let leavers = self.workers.iter().filter(|(_, it)| it.draining).map(|(id, _)| id);
         let leavers: Vec<_> = leavers.collect();
+||||||| base
+=======
+        let draining = self.workers.iter().filter(|(_, it)| it.draining).map(|(id, _)| id);
+        let (draining, queries) = (draining.collect::<Vec<_>>(), self.running.len());
+>>>>>>> growth
         self.with_each_query(actions, |execution, cx| {
+<<<<<<< main
             leavers.iter().for_each(|&leaver| execution.prepare_for_leaving(cx, leaver));
             execution.tend_suspicions(cx);
+||||||| base
+=======
+            execution.take_precautions(cx, &draining, queries);
+            execution.tend_late_holders(cx);
+>>>>>>> growth
             execution.tend_takeover(cx);
             execution.search_for_files(cx);
         });
+        self.tend_scratch_space(actions);
         self.displace_extra_tasks(actions);
         self.even_out_admission(actions);
         self.admit_and_place(actions, usize::MAX);
+        self.due_orders.tick(&self.workers, &self.shares, actions);
         self.with_each_query(actions, QueryExecution::race_stragglers);
     }
 
-    /// The coordinator can pass on about as much as one worker sends. So what one cut-off worker
-    /// holds is read through it, and what several hold is computed again.
     fn review_links(&mut self, actions: &mut Vec<Action>) {
-        let Some(Review { before, cut_off, detours }) = self.workers.review_links(self.now) else {
-            return;
-        };
-        for (worker, detours) in detours {
+        for (worker, detours) in self.workers.review_links(self.now) {
             actions.push(Action::Send { worker, order: Order::Detours(detours) });
         }
+<<<<<<< main
         for &worker in before.difference(&cut_off) {
             if self.workers.get(worker).is_some_and(Worker::takes_work) {
                 self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
@@ -424,6 +516,19 @@ impl Scheduler {
                 self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
             }
         }
+||||||| base
+        for &worker in before.difference(&cut_off) {
+            if self.workers.get(worker).is_some_and(Worker::takes_work) {
+                self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
+            }
+        }
+        for &worker in cut_off.iter().filter(|_| cut_off.len() > 1) {
+            if before.len() <= 1 || !before.contains(&worker) {
+                self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
+            }
+        }
+=======
+>>>>>>> growth
     }
 
     /// Takes a place back on each worker that has more long tasks than it has places for.
@@ -474,12 +579,15 @@ impl Scheduler {
         let extras = self.wanting.iter().filter_map(|query| self.running.get(query));
         let most_extra = extras.map(QueryExecution::most_beside_slots).max().unwrap_or(1);
         while offers > 0
+            && !self.has_more_to_place()
             && let Some(Reverse(own)) = order.pop()
         {
             let gives_way = |query| self.shares.rank(query, slots) > own;
             let considered = || self.workers.by_load().take(WORKERS_CONSIDERED).map(|(_, it)| it);
-            let has_room =
-                |extra| slots == 0 || considered().any(|it| it.has_room(extra, gives_way));
+            let length = self.shares.length(own.1, slots);
+            let has_room = |extra| {
+                slots == 0 || considered().any(|it| it.has_room_for(length, extra, gives_way))
+            };
             // Where one query finds no room, none that is due later does, but for the places that are
             // kept for other users.
             if !has_room(most_extra) && !considered().any(|it| it.lets_in(own.1, &self.shares)) {
@@ -498,12 +606,16 @@ impl Scheduler {
             if !has_room(0) {
                 offers = offers.min(MOST_OFFERS);
             }
+            let mut effort = self.effort;
             self.with_query(own.1, actions, |execution, cx| {
-                let mut tries =
-                    std::iter::from_fn(|| execution.wants_slots().then(|| execution.place_one(cx)));
-                let last = tries.find(|&placing| placing != Placing::Done);
-                offers -= usize::from(last == Some(Placing::NoRoom));
+                while effort < EFFORT_A_STEP && execution.wants_slots() {
+                    let placing = execution.place_one(cx);
+                    offers -= usize::from(placing == Placing::NoRoom);
+                    let Some(spent) = placing.effort() else { break };
+                    effort += spent;
+                }
             });
+            self.effort = effort;
         }
     }
 
@@ -515,7 +627,8 @@ impl Scheduler {
         act: impl FnOnce(&mut QueryExecution, &mut Context<'_>),
     ) {
         let Self { now, workers, shares, .. } = self;
-        let mut cx = Context { now: *now, workers, shares, actions };
+        let reboot_wait = self.limits.reboot_wait;
+        let mut cx = Context { now: *now, reboot_wait, workers, shares, actions };
         let Some(execution) = self.running.get_mut(&query) else { return };
         let step = || {
             act(execution, &mut cx);

@@ -15,8 +15,17 @@
 //! Lengths are guesses, so a query may still be waiting when it should have ended. Were it then first
 //! in line, a crowd of such queries would be served as they came, long or short. So no rank falls
 //! below a part of the query's whole length, and an overdue query keeps its part of the division
+<<<<<<< main
 //! instead. Those who go ahead of it run up a debt, until it is their turn to wait. Ever new users have
 //! no debts, so that part also shrinks with all that has been borrowed since the query was due.
+||||||| base
+//! instead. Those who go ahead of it run up a debt, until it is their turn to wait.
+=======
+//! instead. Those who go ahead of it run up a debt, until it is their turn to wait.
+//!
+//! A report that is due would still hold up each query of a tenth of a second for its whole last
+//! second. So a short query has a *head start*, unless its user already has many others.
+>>>>>>> growth
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,11 +36,34 @@ use pivotwell_protocol::QueryId;
 /// A query that has just become overdue ranks no sooner than a new one that is this many times shorter.
 const MOST_OVERTAKING: f64 = 4.0;
 
+<<<<<<< main
 /// That factor grows by this one whenever it has been overtaken for as long again as it should have taken.
 const OVERTAKING_WHEN_LATE: f64 = 4.0;
+||||||| base
+=======
+/// The shortest queries rank this many times sooner than the division alone would have them.
+const HEAD_START: f64 = 32.0;
+/// The head start shrinks to nothing for a query that needs the whole cluster for this long...
+const LONG_QUERY: Duration = Duration::from_secs(1);
+/// ... unless it wants less than this, which keeps nobody waiting...
+const LAST_STRETCH: Duration = Duration::from_millis(10);
+/// ... and for a user who has this many other queries in the division.
+const MANY_QUERIES: f64 = 8.0;
+/// The most slot time that a lookup needs.
+const LOOKUP: Duration = Duration::from_millis(25);
+>>>>>>> growth
 
 /// Where a query stands in line. The least goes first.
 pub type Rank = (Duration, QueryId);
+
+/// How long a query is, as far as anybody knows. Workers keep places for the shorter ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Length {
+    Lookup,
+    /// It has some head start.
+    Short,
+    Long,
+}
 
 /// A query's slot time.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -180,7 +212,21 @@ impl Shares {
         }
     }
 
-    /// By how long the query would still take with its fair share, if nothing else changed.
+    pub fn length(&self, query: QueryId, slots: u32) -> Length {
+        match self.accounts.get(&query) {
+            Some(account) if account.need.whole() <= LOOKUP => Length::Lookup,
+            Some(account)
+                if account.need.shortness(slots) * self.users[account.user].modesty() > 0.0 =>
+            {
+                Length::Short
+            }
+            _ => Length::Long,
+        }
+    }
+
+    /// In proportion to how long the query would still take with its fair share, if nothing else
+    /// changed. It does not depend on how many users there are, so workers can compare the ranks of
+    /// different moments and coordinators.
     pub fn rank(&self, query: QueryId, slots: u32) -> Rank {
         let Some(account) = self.accounts.get(&query) else { return (Duration::MAX, query) };
         let user = &self.users[account.user];
@@ -194,8 +240,11 @@ impl Shares {
         let least = aged * f64::from(user.open) / overtaking;
         // To hold up a query that wants little more would gain the others next to nothing.
         let rest = account.need.wanted.as_secs_f64() / need.max(f64::MIN_POSITIVE);
-        let seconds = owed.max(least) * rest.sqrt() * f64::from(self.sharing.max(1))
-            / f64::from(slots.max(1));
+        // A long query catches up with the head start as it falls behind its share by its whole length.
+        let behind = (beyond.as_secs_f64() / need.max(f64::MIN_POSITIVE)).min(1.0).powi(2);
+        let setback =
+            HEAD_START.powf(1.0 - account.need.shortness(slots).max(behind) * user.modesty());
+        let seconds = owed.max(least) * rest.sqrt() * setback / f64::from(slots.max(1));
         (Duration::from_nanos((seconds * 1e9) as u64), query)
     }
 }
@@ -203,6 +252,12 @@ impl Shares {
 impl Need {
     fn whole(self) -> Duration {
         self.used + self.wanted
+    }
+
+    /// From 1 for a lookup to 0 for a long query.
+    fn shortness(self, slots: u32) -> f64 {
+        let part = |time: Duration, of: Duration| time.div_duration_f64(of * slots.max(1));
+        1.0 - part(self.whole(), LONG_QUERY).min(part(self.wanted, LAST_STRETCH)).min(1.0)
     }
 }
 
@@ -217,6 +272,11 @@ impl Account {
 }
 
 impl User {
+    /// The part of a head start that the user's queries may have.
+    fn modesty(&self) -> f64 {
+        (1.0 - f64::from(self.sharers().saturating_sub(1)) / MANY_QUERIES).max(0.0)
+    }
+
     fn sharers(&self) -> u32 {
         self.unfinished.len() as u32 + self.overdue
     }
@@ -325,6 +385,38 @@ mod tests {
             shares.revise(QueryId(id), need);
         }
         assert!(shares.rank(QueryId(1), 1) < shares.rank(QueryId(0), 1));
+    }
+
+    #[test]
+    fn a_query_of_a_tenth_of_a_second_goes_ahead_of_a_report_that_is_due() {
+        let mut shares = Shares::default();
+        shares.open(QueryId(0), "bob".into());
+        shares.revise(QueryId(0), waiting(2000, 200));
+        shares.divide(STEP * 4000);
+        shares.open(QueryId(1), "ann".into());
+        shares.revise(QueryId(1), waiting(0, 150));
+        assert!(shares.rank(QueryId(1), 1) < shares.rank(QueryId(0), 1));
+    }
+
+    /// When a query of a second ends, while so many new users in turn keep the one slot busy.
+    fn end_beside_newcomers(count: usize) -> u64 {
+        let users: Vec<_> = (0..count).map(|user| user.to_string()).collect();
+        let crowd = (0..).zip(&users).map(|(n, user)| (user.as_str(), n * 100, 100));
+        serve(&Vec::from_iter([("ann", 0, 1000)].into_iter().chain(crowd)))[0]
+    }
+
+    #[test]
+    fn a_long_query_ends_although_ever_new_users_fill_the_cluster_with_short_ones() {
+        let ended = end_beside_newcomers(1200);
+        assert!(ended < 90_000, "{ended}");
+    }
+
+    /// Each newcomer keeps a part until it has paid for going first, so the long query's share is small.
+    #[test]
+    #[should_panic(expected = "the long query waited")]
+    fn known_issue_a_long_query_ends_soon_among_ever_new_users() {
+        let ended = end_beside_newcomers(300);
+        assert!(ended < 10_000, "the long query waited {ended} ms");
     }
 
     #[test]

@@ -71,7 +71,7 @@ impl Slowness {
 impl StageEntry {
     /// Whether `worker` would end a slice before the stage ends without it.
     pub fn suits(&self, worker: &Worker, slots: u32) -> bool {
-        worker.slowness.factor() < self.waiting.len() as f64 / f64::from(slots) + LAST_WAVE
+        worker.slowness.factor() < self.backlog() as f64 / f64::from(slots) + LAST_WAVE
     }
 
     /// The part of `total`, which is over the committed slices, that one like `slice` would have had.
@@ -81,9 +81,9 @@ impl StageEntry {
 
     /// The most that a slice should take, if none has committed and it is too small for a needless
     /// speculative attempt to matter.
-    fn guess(&self, slice: usize, cx: &Context<'_>) -> Option<f64> {
+    fn guess(&self, cx: &Context<'_>) -> Option<f64> {
         let expected = cx.workers.cost_calibration.expect(self.stage.usual);
-        let cheap = expected < CHEAP_SLICE && !self.stage.slices[slice].slice.is_far();
+        let cheap = expected < CHEAP_SLICE && !self.stage.is_far();
         let few = self.slices.len() * SLOTS_FOR_A_GUESS <= cx.workers.slots() as usize;
         (cheap && few && self.is_planned()).then_some(CHEAP_SLICE.as_secs_f64())
     }
@@ -94,7 +94,7 @@ impl StageEntry {
         let (slice, age) = (&self.slices[attempt.slice], cx.now - attempt.started_at);
         let alone = matches!(&slice.state, SliceState::Running { attempts } if attempts.len() == 1);
         let usual = self.usual(attempt.slice, self.timing.took.as_secs_f64());
-        let usual = usual.or_else(|| self.guess(attempt.slice, cx))?;
+        let usual = usual.or_else(|| self.guess(cx))?;
         if !alone || age < SHORTEST_STRAGGLER.max(Duration::from_secs_f64(usual * WARMING_UP)) {
             return None;
         }

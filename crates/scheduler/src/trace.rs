@@ -103,6 +103,8 @@ impl Trace {
                 let trace =
                     StageTrace { version, launched: now, ended: now, slices, ..Default::default() };
                 self.stages.insert(stage.id, trace);
+            } else if let Command::Extend { stage, slices, .. } = command {
+                self.stages.entry(*stage).and_modify(|it| it.slices += slices.len() as u64);
             }
         }
         commands
@@ -155,7 +157,11 @@ impl Trace {
         }
     }
 
-    pub(crate) fn age(&self, now: Duration) -> Duration {
+    pub fn has_faults(&self) -> bool {
+        self.faults_in_all > 0
+    }
+
+    pub fn age(&self, now: Duration) -> Duration {
         now.saturating_sub(self.began.unwrap_or(now))
     }
 

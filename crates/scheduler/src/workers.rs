@@ -1,20 +1,32 @@
 //! The workers: who is there, who has room, and who has fallen silent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::mem::replace;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::Capacity;
 use pivotwell_protocol::{
-    AttemptId, Bytes, DiskId, Hello, LinkHealth, Order, Pace, QueryId, Wear, WorkerId,
+    AttemptId, Bytes, DiskId, Hello, LinkHealth, Order, Pace, QueryId, Scratch, StalledReader,
+    Wear, WorkerId,
 };
 
+use crate::fading::Fading;
 use crate::links::{Links, choose_detours};
 use crate::restarts::LONGEST_RESTART;
+use crate::ring::Ring;
 use crate::shares::CostCalibration;
+<<<<<<< main
 use crate::shares::Shares;
 use crate::slow_holders::Rests;
 use crate::stalls::StallStreak;
+||||||| base
+use crate::shares::Shares;
+use crate::slow_holders::Rests;
+=======
+use crate::shares::{Length, Shares};
+use crate::slow_holders::{Rests, SPARED_DIVISOR};
+>>>>>>> growth
 use crate::stragglers::Slowness;
 use crate::timeouts::{self, SilenceTimeout};
 
@@ -31,9 +43,19 @@ const TIME_TO_LINGER: Duration = Duration::from_secs(1);
 const MOST_EXTRA_TASKS: usize = 16;
 /// So many more get in. When the task of one lingers too, the oldest extra task loses its place.
 const MOST_NEWCOMERS: usize = 4;
+const BEATS_UNTIL_QUIET: u32 = 3;
 const READMITTED_FOR: Duration = Duration::from_secs(30);
+/// A holder that has lately sent this many times the mean is busy, and so not called slow.
+const BUSY_FACTOR: f64 = 2.5;
+/// In a cluster that has lost none lately, each worker is expected to last this long.
+const USUAL_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+/// The share of a worker's scratch space beyond which the scheduler minds it.
+pub const FILLING_UP: f64 = 0.5;
+const FULLER_BY: f64 = 0.1;
 /// News of links comes in bursts, and a part of a burst may point at the wrong workers.
 const TIME_BETWEEN_REVIEWS: Duration = Duration::from_millis(150);
+/// More than one step's reports can free.
+const FREED_REMEMBERED: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Worker {
@@ -51,12 +73,19 @@ pub struct Worker {
     pub cut_off: bool,
     /// It has lately kept many readers waiting. It gets no tasks.
     pub resting: bool,
+    /// As of its last heartbeat.
+    pub(crate) stalled_readers: Vec<StalledReader>,
+    /// The query of each of those that waits for a holder which is known to be late. They need no slot.
+    pub(crate) held_up: Vec<QueryId>,
+    /// The bytes of outputs that it has lately served.
+    sent: Fading<10>,
     /// How many peers it does not reach directly.
     pub broken_links: u32,
     /// The workers that it was last told to try as detours.
     detours: Vec<WorkerId>,
     pub memory_peak: Bytes,
     pub memory_resident: Bytes,
+    pub scratch: Scratch,
     /// Attempts that it has been sent and has not reported ended, cancelled ones too.
     pub running: BTreeSet<(QueryId, AttemptId)>,
     /// Those that were running at the last look, which was at this time, and at the one before too.
@@ -71,7 +100,14 @@ pub struct Worker {
     /// The number of the last task that it was sent, among those of all workers.
     last_task: u64,
     pub(crate) heard_at: Duration,
+<<<<<<< main
     stalls: StallStreak,
+||||||| base
+    heard_at: Duration,
+=======
+    /// After a silence it has as long again to serve the readers that have queued up.
+    catches_up_until: Duration,
+>>>>>>> growth
     /// As it was last told.
     pub pace: Pace,
 }
@@ -90,12 +126,20 @@ pub enum Liveness {
     Silent,
 }
 
+/// By its disk, each worker that takes work, with the class of its slowness.
+pub type ServingDisks = Arc<HashMap<DiskId, (WorkerId, u64)>>;
+
 #[derive(Debug, Default)]
 pub struct Workers {
     all: BTreeMap<WorkerId, Worker>,
     /// The workers that take work, the least loaded first.
     by_load: BTreeSet<((u64, u64), WorkerId)>,
     by_disk: BTreeMap<DiskId, WorkerId>,
+    serving: ServingDisks,
+    ring: Ring,
+    /// The workers that have last gained room, the latest first, and how often any ever has.
+    freed: VecDeque<WorkerId>,
+    times_freed: u64,
     /// Those that have asked to leave, even before their `Hello` was taken up.
     leaving: BTreeSet<WorkerId>,
     /// By address, the degraded workers that have begun to restart, and until when each is expected
@@ -110,20 +154,22 @@ pub struct Workers {
     by_address: BTreeMap<String, WorkerId>,
     links: Links,
     rests: Rests,
+    silent: BTreeSet<WorkerId>,
+    /// The holders that readers are to wait for besides the silent ones, and when they are next told.
+    awaited: BTreeSet<WorkerId>,
+    await_due: Duration,
+    /// The sum of what all workers have lately served.
+    sent: Fading<10>,
+    /// The workers that have lately left without draining.
+    losses: Fading<300>,
+    /// Of all workers, as of the last tick.
+    tasks: usize,
+    mean_fill: f64,
     /// Since when a change of workers or of links has waited for a review.
     unreviewed_since: Option<Duration>,
     is_changed: bool,
     /// Until then nobody is cut off.
     readmitted_until: Option<Duration>,
-}
-
-/// What follows from the links as they are now.
-pub struct Review {
-    /// The workers that were cut off, and those that are.
-    pub before: BTreeSet<WorkerId>,
-    pub cut_off: BTreeSet<WorkerId>,
-    /// The workers that must be told of other detours.
-    pub detours: Vec<(WorkerId, Vec<String>)>,
 }
 
 impl Worker {
@@ -138,6 +184,16 @@ impl Worker {
     /// Whether it has a slot that no task wants.
     pub fn is_idle(&self) -> bool {
         self.running.len() as u32 + self.running_for_others < self.hello.slots.max(1)
+    }
+
+    pub(crate) fn is_catching_up(&self, now: Duration) -> bool {
+        now < self.catches_up_until
+    }
+
+    /// Whether it has missed a few heartbeats. That is far too soon to do without its outputs, but a
+    /// short query should not wait to find out, so tasks go elsewhere and its own are raced.
+    pub(crate) fn is_quiet(&self, now: Duration) -> bool {
+        now.saturating_sub(self.heard_at) > self.pace.beat * BEATS_UNTIL_QUIET
     }
 
     pub fn takes_work(&self) -> bool {
@@ -220,16 +276,43 @@ impl Worker {
         users.next().filter(|&first| is_full && users.all(|user| user == first))
     }
 
+    /// Not counting those that are kept for short queries.
+    fn places(&self) -> usize {
+        let by_memory = (self.hello.memory_budget.0 / MEMORY_FOR_A_TASK.0) as usize;
+        by_memory.clamp(self.hello.slots.max(1) as usize + 2, self.most_tasks())
+    }
+
+    /// Like [`Self::has_room`], with the places that are kept for queries of this `length`. Tasks that
+    /// are set aside hardly move, so without those a lookup would wait for a report's task to end.
+    pub(crate) fn has_room_for(
+        &self,
+        length: Length,
+        extra: usize,
+        give_way: impl Fn(QueryId) -> bool,
+    ) -> bool {
+        let slots = self.hello.slots.max(1) as usize;
+        let (kept, waiting) = match length {
+            // Its task is shorter than the round trip that would refill a slot.
+            Length::Lookup => (3 * slots + 2, extra.max(2 * slots)),
+            Length::Short => (slots + 1, extra),
+            Length::Long => return self.has_room(extra, give_way),
+        };
+        let mut staying = self.running.iter().filter(|(query, _)| !give_way(*query));
+        self.takes_work()
+            && self.running.len() < self.places() + kept
+            && staying.nth(slots + waiting - 1).is_none()
+            || self.has_room(extra, &give_way)
+    }
+
     /// Whether it can take a task, if `extra` tasks may wait for a slot, and those of the queries
     /// that `give_way` are set aside. They keep their memory meanwhile, which bounds their number.
     pub fn has_room(&self, extra: usize, give_way: impl Fn(QueryId) -> bool) -> bool {
         let (tasks, slots) = (self.running.len(), self.hello.slots.max(1) as usize);
-        let by_memory = (self.hello.memory_budget.0 / MEMORY_FOR_A_TASK.0) as usize;
-        let most = by_memory.clamp(slots + 2, self.most_tasks());
+        let most = self.places();
         let mut staying = self.running.iter().filter(|(query, _)| !give_way(*query));
         self.takes_work()
             && tasks < most
-            && (tasks < slots + extra || staying.nth(slots - 1).is_none())
+            && (tasks < slots + extra + self.held_up.len() || staying.nth(slots - 1).is_none())
     }
 }
 
@@ -252,6 +335,31 @@ impl Workers {
         self.by_load.iter().map(|&(_, id)| (id, &self.all[&id]))
     }
 
+    pub fn serving_disks(&self) -> ServingDisks {
+        self.serving.clone()
+    }
+
+    /// The disks that a load which begins now deals its stripes to.
+    pub fn ring_for_load(&mut self) -> &[DiskId] {
+        let is_gone = |disk| self.by_disk.get(&disk).is_none_or(|id| !self.all.contains_key(id));
+        self.ring.update(self.serving.keys().copied().collect(), is_gone)
+    }
+
+    /// How often a worker has gained room.
+    pub fn times_freed(&self) -> u64 {
+        self.times_freed
+    }
+
+    /// The latest of the workers that have gained room since [`Self::times_freed`] was `times`.
+    pub fn freed_since(&self, times: u64) -> impl Iterator<Item = (WorkerId, &Worker)> {
+        let freed = self.freed.iter().take((self.times_freed - times) as usize);
+        freed.filter_map(|&id| Some((id, self.all.get(&id)?)))
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     /// The slots of the workers that take work.
     pub fn slots(&self) -> u32 {
         self.slots
@@ -264,7 +372,8 @@ impl Workers {
     pub fn capacity(&self, queries: u32) -> Option<Capacity> {
         let worker_memory = self.smallest_budget()?;
         Some(Capacity {
-            workers: self.by_load.len().max(1) as u32,
+            // A load is cut by this number, and each of its slices must lie within one stripe.
+            workers: self.ring.places_for(self.by_load.len()).max(1) as u32,
             slots: self.slots.max(1),
             worker_memory,
             queries,
@@ -289,10 +398,14 @@ impl Workers {
                 stalled: BTreeSet::new(),
                 cut_off: false,
                 resting: false,
+                stalled_readers: Vec::new(),
+                held_up: Vec::new(),
+                sent: Fading::default(),
                 broken_links: 0,
                 detours: Vec::new(),
                 memory_peak,
                 memory_resident: Bytes(0),
+                scratch: Scratch::default(),
                 running,
                 seen: (BTreeSet::new(), now),
                 lingering: BTreeSet::new(),
@@ -301,7 +414,12 @@ impl Workers {
                 slowness: Slowness::default(),
                 last_task: 0,
                 heard_at: now,
+<<<<<<< main
                 stalls: StallStreak::default(),
+||||||| base
+=======
+                catches_up_until: now,
+>>>>>>> growth
                 pace: Pace::default(),
             },
         );
@@ -320,6 +438,7 @@ impl Workers {
         self.restarting.values().any(|&until| now < until)
     }
 
+<<<<<<< main
     /// The memory of each worker that is silent or may be restarting, and so may soon take work again.
     pub fn expected_back(&self, now: Duration) -> impl Iterator<Item = Bytes> {
         let away = self.all.values().filter(|it| it.liveness == Liveness::Silent || it.draining);
@@ -328,13 +447,28 @@ impl Workers {
     }
 
     pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
+||||||| base
+    pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
+=======
+    /// How many workers will probably be lost without warning `within` this time.
+    pub fn expected_losses(&self, within: Duration, now: Duration) -> f64 {
+        let usual_rate = self.all.len() as f64 / USUAL_LIFE.as_secs_f64();
+        (usual_rate + self.losses.rate(now)) * within.as_secs_f64()
+    }
+
+    pub fn remove(&mut self, id: WorkerId, now: Duration) -> Option<Worker> {
+>>>>>>> growth
         self.leaving.remove(&id);
+        self.silent.remove(&id);
         self.update(id, |worker| worker.liveness = Liveness::Silent);
         let worker = self.all.remove(&id)?;
         self.by_address.remove(&worker.hello.address);
         self.departed
             .insert(worker.hello.name.clone(), (worker.hello.memory_budget, worker.heard_at));
         self.links.forget(id);
+        if !worker.draining {
+            self.losses.add(1.0, now);
+        }
         self.is_changed = true;
         Some(worker)
     }
@@ -343,7 +477,16 @@ impl Workers {
         let worker = self.all.get_mut(&id)?;
         let standing = |it: &Worker| it.takes_work().then(|| (it.load(), it.hello.slots));
         let (before, was_willing) = (standing(worker), worker.is_willing());
+        let class = |it: &Worker| it.takes_work().then(|| it.slowness.class());
+        let class_before = class(worker);
         let changed = change(worker);
+        let disk = worker.hello.disk.id;
+        if class(worker) != class_before && self.by_disk.get(&disk) == Some(&id) {
+            match class(worker) {
+                Some(class) => Arc::make_mut(&mut self.serving).insert(disk, (id, class)),
+                None => Arc::make_mut(&mut self.serving).remove(&disk),
+            };
+        }
         self.is_changed |= was_willing != worker.is_willing();
         let after = standing(worker);
         if let Some((load, slots)) = before.filter(|_| before != after) {
@@ -353,6 +496,11 @@ impl Workers {
         if let Some((load, slots)) = after.filter(|_| before != after) {
             self.by_load.insert((load, id));
             self.slots += slots;
+            if before.is_none_or(|(earlier, _)| load.0 < earlier.0) {
+                self.freed.truncate(FREED_REMEMBERED - 1);
+                self.freed.push_front(id);
+                self.times_freed += 1;
+            }
         }
         Some(changed)
     }
@@ -369,12 +517,25 @@ impl Workers {
     /// Notes a sign of life.
     pub fn hear(&mut self, id: WorkerId, now: Duration) -> Absence {
         let count = self.all.len();
+<<<<<<< main
         let Some(worker) = self.all.get_mut(&id) else { return Absence::default() };
         let silence = now.saturating_sub(replace(&mut worker.heard_at, now));
         self.silence_timeout.observe(silence, now, count);
         let lost_to_stalls = worker.stalls.observe(silence, worker.pace.beat);
+||||||| base
+        let Some(worker) = self.all.get_mut(&id) else { return false };
+        self.silence_timeout.observe(now.saturating_sub(worker.heard_at), now, count);
+        worker.heard_at = now;
+=======
+        let Some(worker) = self.all.get_mut(&id) else { return false };
+        let silence = now.saturating_sub(worker.heard_at);
+        self.silence_timeout.observe(silence, now, count);
+        worker.heard_at = now;
+>>>>>>> growth
         let was_silent = worker.liveness == Liveness::Silent;
         if was_silent {
+            worker.catches_up_until = now + silence;
+            self.silent.remove(&id);
             self.update(id, |worker| worker.liveness = Liveness::Active);
             self.links.forget_calls_to(id);
         }
@@ -417,19 +578,19 @@ impl Workers {
     }
 
     /// Decides who is cut off and who is whose detour, a short while after anything has changed.
-    pub fn review_links(&mut self, now: Duration) -> Option<Review> {
+    /// Returns the workers that must be told of other detours.
+    pub fn review_links(&mut self, now: Duration) -> Vec<(WorkerId, Vec<String>)> {
         self.is_changed |= self.readmitted_until.take_if(|until| *until <= now).is_some();
         if !self.is_changed
             || now < *self.unreviewed_since.get_or_insert(now) + TIME_BETWEEN_REVIEWS
         {
-            return None;
+            return Vec::new();
         }
         (self.is_changed, self.unreviewed_since) = (false, None);
         let those = |test: fn(&Worker) -> bool| -> BTreeSet<_> {
             self.iter().filter(|(_, worker)| test(worker)).map(|(id, _)| id).collect()
         };
-        let (all, before, willing) =
-            (those(|_| true), those(|it| it.cut_off), those(Worker::is_willing));
+        let (all, willing) = (those(|_| true), those(Worker::is_willing));
         let cut_off = match self.readmitted_until {
             Some(_) => BTreeSet::new(),
             None => self.links.cut_off(&willing),
@@ -451,22 +612,78 @@ impl Workers {
                 (it.cut_off, it.broken_links, it.detours) = now;
             });
         }
-        Some(Review { before, cut_off, detours })
+        detours
     }
 
     pub fn at(&self, address: &str) -> Option<WorkerId> {
         self.by_address.get(address).copied()
     }
 
-    pub fn count(&self) -> usize {
-        self.all.len()
+    /// Takes a heartbeat's word on the worker's readers, and on the bytes that it has `sent` to others.
+    pub fn note_reads(
+        &mut self,
+        id: WorkerId,
+        stalled: &[StalledReader],
+        sent: Bytes,
+        now: Duration,
+    ) {
+        let is_late = |holder| self.silent.contains(&holder) || self.rests.is_resting(holder, now);
+        let held_up = stalled.iter().filter(|it| self.at(&it.holder).is_some_and(is_late));
+        let held_up = held_up.map(|it| it.query).collect();
+        let Some(worker) = self.all.get_mut(&id) else { return };
+        (worker.stalled_readers, worker.held_up) = (stalled.to_vec(), held_up);
+        if sent.0 > 0 {
+            worker.sent.add(sent.0 as f64, now);
+            self.sent.add(sent.0 as f64, now);
+        }
     }
 
-    /// Gives a slow holder no tasks for a while, if the cluster can spare it.
-    pub fn rest(&mut self, id: WorkerId, now: Duration) {
-        if self.rests.begin(id, self.by_load.len(), now) {
+    /// Whether `holder` has served far more than most, as with a hot key. A second source would have as
+    /// much to serve.
+    pub fn is_busy_serving(&self, holder: &Worker, now: Duration) -> bool {
+        holder.sent.at(now) * self.all.len() as f64 > BUSY_FACTOR * self.sent.at(now)
+    }
+
+    /// How many slots wait with each task that waits: many if the cluster has little else to do, and
+    /// less than one if other tasks can use its core.
+    pub fn slots_a_task(&self) -> f64 {
+        f64::from(self.slots) / self.tasks.max(1) as f64
+    }
+
+    /// Says whether a slow holder may be given second sources. If the cluster can spare it, it also gets
+    /// no tasks for a while.
+    pub fn rest(&mut self, id: WorkerId, now: Duration) -> bool {
+        let count = self.all.len();
+        if self.rests.begin(id, count.max(SPARED_DIVISOR), now) && count >= SPARED_DIVISOR {
             self.update(id, |worker| worker.resting = true);
         }
+        self.rests.is_resting(id, now)
+    }
+
+    /// Whether the worker's scratch space is filling up, and ahead of the others'.
+    pub fn is_short_of_scratch(&self, worker: &Worker) -> bool {
+        worker.scratch.fill() > FILLING_UP.max(self.mean_fill + FULLER_BY)
+    }
+
+    pub fn silent(&self) -> &BTreeSet<WorkerId> {
+        &self.silent
+    }
+
+    pub fn await_holder(&mut self, id: WorkerId) {
+        self.awaited.insert(id);
+    }
+
+    /// The orders, if they are due, that keep reads from failing while their holders are late.
+    pub fn orders_to_await(&mut self, now: Duration) -> Vec<(WorkerId, Order)> {
+        if self.silent.is_empty() && self.awaited.is_empty() || now < self.await_due {
+            return Vec::new();
+        }
+        self.await_due = now + self.pace().patience / 4;
+        let awaited = std::mem::take(&mut self.awaited);
+        let late = awaited.union(&self.silent).filter_map(|id| self.all.get(id));
+        let order = Order::Await(late.map(|it| it.hello.address.clone()).collect());
+        let may_read = |it: &Worker| it.liveness == Liveness::Active && !it.running.is_empty();
+        self.iter().filter(|(_, it)| may_read(it)).map(|(id, _)| (id, order.clone())).collect()
     }
 
     pub fn end_rests(&mut self, now: Duration) {
@@ -486,8 +703,12 @@ impl Workers {
         all.filter_map(move |(&id, it)| (replace(&mut it.pace, pace) != pace).then_some((id, pace)))
     }
 
-    /// The workers that have just fallen silent, and those that have been so for too long.
-    pub fn overdue(&mut self, now: Duration) -> (Vec<WorkerId>, Vec<WorkerId>) {
+    /// Notes who has fallen silent, and returns the workers that have been so for too long.
+    pub fn overdue(&mut self, now: Duration) -> Vec<WorkerId> {
+        let tasks = |it: &Worker| it.running.len() + it.running_for_others as usize;
+        let fills = self.all.values().map(|it| it.scratch.fill());
+        self.mean_fill = fills.sum::<f64>() / self.all.len().max(1) as f64;
+        self.tasks = self.all.values().map(tasks).sum();
         let unheard = |limit| {
             self.iter().filter(move |(_, worker)| now.saturating_sub(worker.heard_at) > limit)
         };
@@ -498,6 +719,7 @@ impl Workers {
         for &id in &silent {
             self.update(id, |worker| worker.liveness = Liveness::Silent);
         }
-        (silent, dead)
+        self.silent.extend(silent);
+        dead
     }
 }

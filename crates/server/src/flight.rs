@@ -15,7 +15,12 @@ pub mod contract;
 mod cork;
 mod flight_session;
 mod incoming;
+<<<<<<< main
 mod jdbc_times;
+||||||| base
+=======
+mod ingest;
+>>>>>>> growth
 mod metadata;
 mod options;
 mod outgoing;
@@ -37,8 +42,8 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use pivotwell_coordinator::listener::{Caller, Peer, Socket, Stranger};
 use pivotwell_coordinator::session::Engine;
+use pivotwell_listener::{Caller, Peer, Socket, Stranger};
 use results::Results;
 use visit::Visit;
 

@@ -32,12 +32,23 @@ use tokio::net::TcpListener;
 use tokio_util::task::TaskTracker;
 
 use pivotwell_coordinator::blocking::blocking;
-use pivotwell_coordinator::listener::{Caller, Peer};
 use pivotwell_coordinator::session::Engine;
+use pivotwell_listener::{Caller, Peer};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The console's own addresses, each of which starts it.
-const PAGES: [&str; 5] = ["/", "/queries/{id}", "/editor", "/workers", "/tables"];
+const PAGES: [&str; 10] = [
+    "/",
+    "/queries",
+    "/queries/",
+    "/queries/{id}",
+    "/editor",
+    "/editor/",
+    "/workers",
+    "/workers/",
+    "/tables",
+    "/tables/",
+];
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 64;
 const MAX_LOGIN_BYTES: usize = 4 << 10;

@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use pivotwell_catalog::{Catalog, Member};
 pub use pivotwell_catalog::{Retention, SQLITE_WRITER_COMMAND, serve_as_sqlite_writer};
@@ -29,7 +30,6 @@ use tokio_util::sync::CancellationToken;
 
 pub use http::{ConsoleConfig, ConsoleFile};
 use pivotwell_coordinator::driver::Driver;
-use pivotwell_coordinator::listener::{ListenerConfig, Listeners};
 use pivotwell_coordinator::logins::Logins;
 pub use pivotwell_coordinator::pg_types::TextColumn;
 pub use pivotwell_coordinator::sandbox::SANDBOX_COMMAND;
@@ -37,6 +37,7 @@ use pivotwell_coordinator::sandbox::Sandboxes;
 use pivotwell_coordinator::session::Engine;
 pub use pivotwell_coordinator::session::serve_as_sandbox;
 use pivotwell_coordinator::storage::Storage;
+use pivotwell_listener::{ListenerConfig, Listeners};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -46,6 +47,8 @@ pub struct Config {
     pub advertise: String,
     /// Of the whole cluster.
     pub limits: Limits,
+    /// How long a running query waits for the catalog.
+    pub catalog_wait: Duration,
     /// What one statement may take to be planned, or to run without tables.
     pub statement_memory: Bytes,
     /// What all open queries may take for the lists of their files.
@@ -72,6 +75,8 @@ pub struct Config {
     pub cluster_workers: Option<usize>,
     /// SQL reaches no file or bucket outside these.
     pub allow_paths: Vec<PathBuf>,
+    /// Once this is cancelled, it takes no new work, and stops when it has none left.
+    pub draining: CancellationToken,
 }
 
 /// Serves until `shutdown` completes, or until the catalog has to be opened by a new process.
@@ -105,7 +110,12 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
         catalog.clone(),
         id,
         config.limits,
+<<<<<<< main
         config.file_list_memory,
+||||||| base
+=======
+        config.catalog_wait,
+>>>>>>> growth
         config.dir.join("spool"),
         tables.tails(),
         workers,
@@ -145,7 +155,10 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
             flight_sql.serve(flight),
             stopping.run_until_cancelled(web),
             async {
-                shutdown.await;
+                tokio::select! {
+                    () = shutdown => {}
+                    () = config.draining.cancelled().then(|()| peers::drain(&engine)) => {}
+                }
                 peers::retire(&engine);
                 stopping.cancel();
             }

@@ -5,9 +5,12 @@
 //! request, a timeout or a client's going ends the statement at any moment. A result is read only a
 //! few batches ahead of the socket.
 
+mod batch;
 mod connection;
 mod copy;
+mod copy_in;
 mod extended;
+mod gateway;
 mod login;
 mod parameters;
 mod relay;
@@ -28,9 +31,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::flight;
-use connection::Connection;
-use pivotwell_coordinator::listener::Caller;
 use pivotwell_coordinator::session::{Account, Engine};
+use pivotwell_listener::Caller;
 use startup::Arrival;
 use wire::{Inbox, Received, client_gone};
 
@@ -38,6 +40,7 @@ use wire::{Inbox, Received, client_gone};
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far a client may send ahead before its socket is left unread.
 const MESSAGES_AHEAD: usize = 64;
+const _: () = assert!(pivotwell_gateway::contract::WINDOW_MESSAGES <= MESSAGES_AHEAD as u64);
 
 /// Serves clients until `shutdown`, then ends their statements.
 pub async fn serve(
@@ -69,15 +72,18 @@ async fn serve_client(
         }
         None => return,
     };
-    let interrupt = client.session.interrupt().clone();
-    let (activity, account) = (client.session.activity().clone(), client.session.account().clone());
+    let (session, uplink) = (&client.connection.session, client.inbox.uplink.clone());
+    let interrupt = session.interrupt().clone();
+    let (activity, account) = (session.activity().clone(), session.account().clone());
     engine.metrics.connections.inc();
 
     let (messages, received) = mpsc::channel(MESSAGES_AHEAD);
     let watch = async {
         let read =
             shutdown.run_until_cancelled(read_messages(client.inbox, &account, messages)).await;
-        interrupt.close(read.unwrap_or_else(Error::shutting_down));
+        let reason = read.unwrap_or_else(Error::shutting_down);
+        uplink.inspect(|it| it.note_end(&reason));
+        interrupt.close(reason);
         std::future::pending().await
     };
     // A client that does not read must not keep a terminated session alive.
@@ -87,7 +93,7 @@ async fn serve_client(
     };
     tokio::select! {
         () = terminated => {}
-        () = Connection::new(client.session, client.outbox).serve(received) => {}
+        () = client.connection.serve(received) => {}
         () = watch => {}
     }
 

@@ -153,6 +153,9 @@ impl Witness {
             self.thrash.start_over();
             return require(had_cause, || "a query started over with nothing lost".into());
         };
+        if pivot.reason.ends_with("split by key") {
+            coverage.note("skew was split by key");
+        }
         if pivot.slices_kept > 0 {
             coverage.note(format!("{} kept committed slices", pivot.kind));
         }

@@ -34,6 +34,9 @@ pub enum Fault {
     Slow,
     /// It refuses every broadcast.
     Full,
+    /// Its scratch space is nearly full. While it holds outputs of several queries, it refuses a task.
+    #[cfg_attr(not(test), expect(dead_code, reason = "drawing it would change all named seeds"))]
+    ShortOfDisk,
     /// It asks to leave, exits once it may or its time is up, and is started again with nothing.
     Drain,
 }
@@ -57,10 +60,11 @@ impl Poison {
     pub fn is_in(&self, task: &Task) -> bool {
         let mut hasher = DefaultHasher::new();
         let rows = task.slice.pieces.iter().filter_map(|piece| match piece {
-            Piece::Rows(piece) => Some(&piece.rows),
+            Piece::Rows(piece) => Some(piece.positions()),
             Piece::Blocks(_) => None,
         });
-        (task.stage, &task.slice.buckets, rows.min_by_key(|rows| rows.start)).hash(&mut hasher);
+        (task.stage, task.slice.buckets.touched(), rows.min_by_key(|rows| rows.start))
+            .hash(&mut hasher);
         task.query == QueryId(0) && hasher.finish().is_multiple_of(self.rarity)
     }
 }

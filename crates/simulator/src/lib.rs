@@ -80,6 +80,7 @@ pub fn simulate_draws(seed: u64) -> Result<Coverage, String> {
     played.map_err(|broken| format!("with draws, seed {seed}: {broken}"))
 }
 
+<<<<<<< main
 /// Workers stall in turn without end, and tasks may be longer than the time between two stalls. Two
 /// seeds in three have no other fault, and must end within a few times their calm run's time.
 pub fn simulate_stalls(seed: u64) -> Result<Coverage, String> {
@@ -124,18 +125,110 @@ pub fn simulate_thrashing(seed: u64) -> Result<Coverage, String> {
     }
     let played = world::World::new(scenario, random).run();
     played.map_err(|broken| format!("with {stalls:?}, seed {seed}: {broken}"))
+||||||| base
+=======
+/// Queries whose columns may be fetched late. In half of the seeds, coordinators fail too.
+pub fn simulate_late_columns(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let troubles = seed as u32 % 2 * 2;
+    let mut scenario = world::Scenario { troubles, ..world::Scenario::random(&mut random) };
+    scenario.cases.iter_mut().for_each(|case| case.offer_late_columns(&mut random));
+    let fetching = scenario.cases.iter().filter(|case| case.fetches_late()).count();
+    let played = world::World::new(scenario, random).run();
+    let mut reached =
+        played.map_err(|broken| format!("with late columns, seed {seed}: {broken}"))?;
+    reached.0.insert("queries that fetch columns late".into(), fetching as _);
+    Ok(reached)
+}
+
+/// Each query is first tried as one task. In half of the seeds, workers and coordinators crash often.
+pub fn simulate_lookups(seed: u64) -> Result<Coverage, String> {
+    play_lookups(seed, false)
+}
+
+/// The same over tables with bounds, so that lookups ask for the files of their keys.
+pub fn simulate_lookups_in_rounds(seed: u64) -> Result<Coverage, String> {
+    play_lookups(seed, true).map_err(|broken| format!("in rounds, {broken}"))
+}
+
+fn play_lookups(seed: u64, has_bounds: bool) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let mut scenario = world::Scenario::random(&mut random);
+    if seed.is_multiple_of(2) {
+        (scenario.workers, scenario.faults, scenario.troubles) = (3, 8, 8);
+        scenario.strike = |_| faults::Strike {
+            fault: faults::Fault::Crash { noticed: true },
+            duration: std::time::Duration::ZERO,
+        };
+    }
+    for case in &mut scenario.cases {
+        case.settings.single_task = pivotwell_protocol::SingleTask::On;
+        if has_bounds {
+            case.sort_tables(&mut random);
+            case.bound_tables(&mut random);
+        }
+    }
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with lookups, seed {seed}: {broken}"))
+}
+
+/// One query that groups a nearly ordered table by its key. In half of the seeds, coordinators fail too.
+pub fn simulate_own_keys(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let (cases, troubles) =
+        (vec![queries::Builder::case_of_ordered_groups(&mut random)], seed as u32 % 2 * 2);
+    let scenario = world::Scenario { cases, troubles, ..world::Scenario::random(&mut random) };
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with own keys, seed {seed}: {broken}"))
+}
+
+/// Queries over tables with bounds, whose joins may be done in place. In a third of the seeds their
+/// parts can come out differently each time, and in another third coordinators fail too.
+pub fn simulate_in_place(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let mut scenario = world::Scenario::random(&mut random);
+    scenario.cases.iter_mut().for_each(|case| case.sort_tables(&mut random));
+    match seed % 3 {
+        0 => scenario.cases = vec![queries::Builder::hazardous_case(&mut random)],
+        1 => scenario.troubles = 2,
+        _ => {}
+    }
+    for case in &mut scenario.cases {
+        case.bound_tables(&mut random);
+        if seed.is_multiple_of(2) {
+            case.settings.join_strategy = pivotwell_protocol::JoinStrategy::InPlace;
+        }
+    }
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with joins in place, seed {seed}: {broken}"))
+>>>>>>> growth
 }
 
 /// All the ways to play a seed.
+<<<<<<< main
 pub const KINDS: [fn(u64) -> Result<Coverage, String>; 8] = [
+||||||| base
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 6] = [
+=======
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 11] = [
+>>>>>>> growth
     simulate,
     simulate_takeovers,
     simulate_failovers,
     simulate_poison,
     simulate_hazards,
     simulate_draws,
+<<<<<<< main
     simulate_stalls,
     simulate_thrashing,
+||||||| base
+=======
+    simulate_late_columns,
+    simulate_lookups,
+    simulate_own_keys,
+    simulate_in_place,
+    simulate_lookups_in_rounds,
+>>>>>>> growth
 ];
 
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {

@@ -1,19 +1,23 @@
 //! Random queries over random tables, with a catalog that lies, and their right answers.
 
 mod hazards;
+mod late_columns;
+mod ordered_tables;
+mod own_keys;
 
 use std::sync::Arc;
 
 use pivotwell_planner::query::{
-    Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table,
+    Column, Equality, Expr, JoinType, ListedFile, Query, Relation, Table, TableSnapshot,
 };
 use pivotwell_protocol::{
     Aggregate, AggregateCall, Bytes, ColumnId, ExprId, JoinKey, JoinKind, JoinOrder, JoinStrategy,
-    Rows, Settings, Side, SortKey, TableId, Value,
+    Rows, Settings, Side, SortKey, TableId, Value, ZoneKey,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+pub use self::own_keys::span_of;
 use crate::Random;
 use crate::rows::{self, Condition, Row};
 
@@ -135,6 +139,7 @@ impl<'a> Builder<'a> {
             selectivity: 0.5,
             volatile,
             fallible,
+            ..Expr::default()
         });
         ExprId(self.case.query.exprs.len() as u32 - 1)
     }
@@ -159,21 +164,29 @@ impl<'a> Builder<'a> {
 
     /// A table in row groups of `group` rows, whose size the catalog has wrong by the factor `lie`.
     pub fn scan(&mut self, data: Vec<Vec<Option<i64>>>, lie: f64, group: usize) -> Part {
+        const GROUPS_A_FILE: usize = 3;
         let (table, weight) = (TableId(self.case.data.len() as u32), self.case.weight);
         let row_groups = data
             .chunks(group)
             .map(|rows| (Rows(rows.len() as u64 * weight), Bytes(rows.len() as u64 * weight * 16)));
+        let row_groups: Vec<_> = row_groups.collect();
+        let file = |groups: &[_]| ListedFile {
+            file: Arc::default(),
+            row_groups: groups.to_vec(),
+            zones: Arc::default(),
+        };
         self.case.query.tables.push(Table {
             name: table.to_string(),
             sorted_by: None,
             catalog_rows: Rows(((data.len() as u64 * weight) as f64 * lie) as u64),
-            files: vec![ListedFile {
-                file: Arc::default(),
-                row_groups: row_groups.collect(),
-                zones: Arc::default(),
-            }],
+            files: TableSnapshot::of_listing(&Vec::from_iter(
+                row_groups.chunks(GROUPS_A_FILE).map(file),
+            )),
         });
         let columns = vec![self.column(), self.column()];
+        for (field, column) in (0..).zip(&columns) {
+            self.case.query.columns[column.index()].zone = Some(ZoneKey(field));
+        }
         let rows = data
             .iter()
             .map(|row| columns.iter().copied().zip(row.iter().copied()).collect())
@@ -403,5 +416,6 @@ fn random_settings(random: &mut Random) -> Settings {
             [random.random_range(0..3)],
         join_order: if random.random_bool(0.3) { JoinOrder::Written } else { JoinOrder::Auto },
         pivot_chaos: if random.random_bool(0.6) { random.random() } else { 0 },
+        ..Settings::default()
     }
 }

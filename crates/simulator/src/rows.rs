@@ -184,3 +184,9 @@ impl Condition<'_> {
         Some(output.iter().map(|column| (*column, row.get(column).copied().flatten())).collect())
     }
 }
+
+/// The bounds of a set that has only this value.
+pub fn span_of(value: i64) -> pivotwell_protocol::Span {
+    let ordinal = i128::from(value).cast_unsigned() ^ 1 << 127;
+    pivotwell_protocol::Span { least: ordinal, most: ordinal }
+}

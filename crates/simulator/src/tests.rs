@@ -1,11 +1,16 @@
+mod in_place;
+mod late_columns;
+mod own_keys;
 mod stories;
+mod uncut_scans;
+mod wide_stages;
 
 use std::time::Duration;
 
 use pivotwell_planner::query::{Equality, JoinType};
 use pivotwell_protocol::{Bytes, JoinOrder, JoinStrategy, PivotKind, Settings};
 use proptest::prelude::*;
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
 use crate::faults::{Fault, Strike};
@@ -29,6 +34,7 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
         "swap_sides after rows had streamed",
         "reorder_joins after rows had streamed",
         "split_skew after rows had streamed",
+        "skew was split by key",
         "resize after rows had streamed",
         "runtime_filter",
         "prune",
@@ -42,13 +48,43 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
         "a drain ran out of time",
         "a relay ran",
         "a reader waited for a slow holder",
+        "a reader waited for a silent holder",
+        "an output moved while a reader waited",
         "a read went through a third worker",
         "a read went through the coordinator",
         "runs in which a worker was cut off",
         "a manifest came as an excerpt",
+        "a worker had an ancestor on its route",
     ] {
         assert!(reached.0.contains_key(rare), "no seed reached: {rare}");
     }
+}
+
+#[test]
+fn the_promises_hold_when_queries_are_first_tried_as_one_task() {
+    let play = |seeds: std::ops::Range<u64>| {
+        let runs = seeds.into_par_iter().map(crate::simulate_lookups);
+        runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap()
+    };
+    // Only one seed in a few thousand loses a page, and any change to the planner moves it.
+    let (mut reached, mut further) = (play(0..3000), (3000..30_000).step_by(1000));
+    for rare in [
+        "a lookup of three tables ran as one task",
+        "a lookup turned out large",
+        "a lookup's page was computed again",
+    ] {
+        while !reached.0.contains_key(rare) {
+            let first = further.next().unwrap_or_else(|| panic!("no seed reached: {rare}"));
+            reached = reached.merge(play(first..first + 1000));
+        }
+    }
+}
+
+#[test]
+fn the_promises_hold_when_lookups_ask_for_files() {
+    let runs = (0..600).into_par_iter().map(crate::simulate_lookups_in_rounds);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    assert!(reached.get("a lookup asked for files") > Some(&10), "{reached:?}");
 }
 
 #[test]
@@ -319,7 +355,27 @@ fn a_drain_that_has_time_costs_no_work() {
     let runs = (0..1000).into_par_iter().map(drained);
     let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
     assert!(reached.contains_key("a draining worker was let go"));
+    assert!(reached.contains_key("an output moved"));
     assert_eq!(reached.get("queries that retried"), None);
+}
+
+#[test]
+fn queries_that_make_room_on_the_disks_keep_their_answers() {
+    let crowded = |seed| {
+        let mut random = Random::seed_from_u64(seed);
+        let strike = |random: &mut Random| match random.random_bool(0.6) {
+            true => Strike { fault: Fault::ShortOfDisk, duration: Duration::from_secs(30) },
+            false => Strike::random(random),
+        };
+        let (troubles, scenario) = (seed as u32 % 2, Scenario::random(&mut random));
+        let scenario = Scenario { strike, troubles, longest_task: 400, ..scenario };
+        World::new(scenario, random).run().map_err(|broken| format!("seed {seed}: {broken}"))
+    };
+    let runs = (0..2000).into_par_iter().map(crowded);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    for rare in ["a disk was full", "a dropped output was computed again"] {
+        assert!(reached.contains_key(rare), "no seed reached: {rare}");
+    }
 }
 
 const WORKERS: usize = 240;

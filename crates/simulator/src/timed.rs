@@ -1,10 +1,11 @@
 //! Times the real scheduler and planner on a large cluster of uneven one-core machines.
 //!
 //! No row is computed, so a terabyte takes seconds. A task costs what its rows would, a machine
-//! serves its readers before it computes, and nothing fails, so any recovery here is a false alarm.
-//! Readers report slow holders as real ones do. Links and detours are not simulated. The coordinator
+//! serves its readers before it computes, and nothing fails unless a test asks for it.
+//! Readers report stalls as real ones do. Links and detours are not simulated. The coordinator
 //! takes no time on this clock: what it really took is reported beside.
 
+mod faults;
 mod fetch;
 mod machine;
 mod mix;
@@ -16,6 +17,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+pub use faults::Fault;
 use machine::Machine;
 use mix::{Case, Tables};
 pub use mix::{Kind, PEAK_HOUR};
@@ -55,10 +57,14 @@ pub struct Ended {
 }
 
 pub struct Cluster {
+    pub setup: Setup,
     /// The real time that the scheduler has taken, and the tasks that it has sent.
     pub scheduling: Duration,
     pub tasks: u64,
     pub now: Duration,
+    /// How many users send queries, and how many others run one [`Kind::Report`] after another.
+    pub users: u64,
+    pub reports: usize,
     random: Random,
     scheduler: Scheduler,
     machines: Vec<Machine>,
@@ -78,9 +84,12 @@ impl Cluster {
             report: Report::Hello(machine.hello()),
         };
         let mut cluster = Self {
+            setup,
             scheduling: Duration::ZERO,
             tasks: 0,
             now: Duration::ZERO,
+            users: USERS,
+            reports: 0,
             scheduler: Scheduler::default(),
             events: (0..).zip(&machines).map(greet).collect(),
             tables: Tables::new(setup, &mut random),
@@ -95,12 +104,7 @@ impl Cluster {
     }
 
     pub fn alone(&mut self, kind: Kind) -> Ended {
-        self.submit(kind);
-        loop {
-            if let Some(ended) = self.step().pop() {
-                return ended;
-            }
-        }
+        self.alone_with(kind, [])
     }
 
     /// Of the query that has ended last.
@@ -125,6 +129,10 @@ impl Cluster {
             {
                 self.submit(kind);
             }
+            let reports = self.cases.values().filter(|it| it.0.kind == Kind::Report);
+            if self.now < end && self.reports > 0 && reports.count() < self.reports {
+                self.submit(Kind::Report);
+            }
             ended.extend(self.step());
         }
         ended
@@ -135,7 +143,7 @@ impl Cluster {
         let (query, (case, asked)) =
             (self.next_query.advance(), self.tables.draw(kind, &mut self.random));
         let planner = Box::new(Planner::new(asked, Settings::default(), capacity));
-        let (user, program) = (format!("user {}", query.0 % USERS), Default::default());
+        let (user, program) = (format!("user {}", query.0 % self.users), Default::default());
         self.events.push(Event::Submitted { query, user, planner, program, recoverable: false });
         self.cases.insert(query, (case, self.now));
     }
@@ -160,6 +168,7 @@ impl Cluster {
                 self.machines[worker.index()].start(task, case, self.now);
             }
             Action::Send { worker, order } => self.machines[worker.index()].obey(order),
+            Action::SendScan { .. } => unreachable!("`step_all` names the files"),
             Action::Save { query, .. } => self.events.push(Event::Saved { query }),
             Action::Collect { query, attempt, .. } => {
                 self.events.push(Event::Collected { query, attempt, outcome: Ok(()) });
@@ -168,7 +177,7 @@ impl Cluster {
                 self.events.push(Event::Consumed { query, rows });
             }
             Action::End { query, outcome, totals, planner, trace } => {
-                assert_eq!(outcome, Ok(()), "nothing fails here");
+                assert_eq!(outcome, Ok(()), "no fault here may fail a query");
                 self.last_ended = Some((planner, trace));
                 let (case, submitted) = self.cases.remove(&query)?;
                 return Some(Ended {
@@ -177,8 +186,9 @@ impl Cluster {
                     costs: totals.costs,
                 });
             }
-            Action::Disconnect { .. }
-            | Action::Start { .. }
+            Action::Disconnect { worker } => self.disconnect(worker),
+            Action::Start { .. }
+            | Action::Free(_)
             | Action::Requeue { .. }
             | Action::Discard { .. }
             | Action::Retract { .. }

@@ -15,7 +15,12 @@ mod definitions;
 mod join;
 mod listings;
 mod order;
+<<<<<<< main
 mod repeatable;
+||||||| base
+=======
+mod row_positions;
+>>>>>>> growth
 mod scan;
 mod sharing;
 mod snapshot;
@@ -42,12 +47,22 @@ use datafusion::logical_expr::{
 };
 use itertools::{Itertools, izip};
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
+<<<<<<< main
 use pivotwell_dialect::{TableKeys, defer_errors, is_round_number, to_error};
 use pivotwell_planner::query::{Audit, Filing, Query, Relation};
+||||||| base
+use pivotwell_dialect::{defer_errors, is_round_number, to_error};
+use pivotwell_planner::query::{Filing, Query, Relation};
+=======
+use pivotwell_dialect::{defer_errors, is_round_number, to_error};
+use pivotwell_executor::compile::changes::ChangeColumns;
+use pivotwell_planner::query::{Filing, Query, Relation, TableSnapshot};
+>>>>>>> growth
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use pivotwell_visit::TreeNode;
 
 use self::definitions::Definitions;
+pub(crate) use self::scan::constant_rows;
 use crate::selectivity::Profile;
 use pivotwell_executor::program::{self, Program};
 
@@ -64,17 +79,50 @@ pub struct Lowered {
 }
 
 impl Lowered {
+    /// The files of a stored `table` that its scans read. None, if it has no such scan.
+    pub fn snapshot_of(&self, table: &str) -> TableSnapshot {
+        // `VALUES` and a series are listed under names that a table can have too.
+        let is_stored = |files: &TableSnapshot| files.files().iter().next()?.stored_id();
+        let named = self.query.tables.iter().filter(|it| it.name == table);
+        named.map(|it| &it.files).find(|it| is_stored(it).is_some()).cloned().unwrap_or_default()
+    }
+
+    /// Hides its steps, counts and errors as a view's barrier does. It is for a write that reads a `table`
+    /// which its user may change and not read.
+    pub fn hide_rows_of(&mut self, table: &str) {
+        self.program.set_hides_rows(true);
+        self.outline = Some(format!(
+            "Write: {table}\nThe plan, and its counts, would tell of rows that you may not read.\n"
+        ));
+    }
+
     /// Has its rows written to `target` as the columns of `schema`, by position. Its result is then
-    /// the [files](pivotwell_formats::write::written_files) that hold them.
+    /// the [files](pivotwell_formats::write::written_files) that hold them, or the reports of its `changes`.
     pub fn writing(
         mut self,
         target: Target,
         schema: SchemaRef,
+<<<<<<< main
         refuses_nul: bool,
+||||||| base
+=======
+        changes: Option<ChangeColumns>,
+>>>>>>> growth
     ) -> pivotwell_protocol::Result<Self> {
+<<<<<<< main
         let result = self.program.write_to(target, schema, refuses_nul);
+||||||| base
+        let result = self.program.write_to(target, schema);
+=======
+        let is_stored = matches!(target, Target::Table(_));
+        let result = self.program.write_to(target, schema, changes);
+>>>>>>> growth
         let schema = result.map_err(to_error)?;
-        self.query.filing.get_or_insert(Filing::AFileASlice);
+        self.query.filing.get_or_insert(if is_stored {
+            Filing::Stored
+        } else {
+            Filing::AFileASlice
+        });
         Ok(Self { schema, ..self })
     }
 }
@@ -105,6 +153,8 @@ struct Lowering {
     names: scan::Names,
     pinned_tables: HashMap<String, TableId>,
     counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
+    /// Each scan of a table of files, with its first column.
+    scans: Vec<(TableId, ColumnId)>,
     sharing: sharing::Sharing,
     /// The recursive queries whose steps are being lowered, with their columns.
     recursions: Vec<(String, Vec<ColumnId>)>,
@@ -158,6 +208,7 @@ impl Lowering {
             names: scan::Names::of(plan)?,
             pinned_tables: HashMap::new(),
             counted: Vec::new(),
+            scans: Vec::new(),
             sharing: sharing::Sharing::of(plan)?,
             recursions: Vec::new(),
             round_numbers: Vec::new(),
@@ -174,6 +225,7 @@ impl Lowering {
 
     fn finish(mut self, plan: &LogicalPlan, result: &DFSchema) -> Result<Lowered> {
         let Node { relation: root, columns: output } = self.lower(plan)?;
+        self.define_row_positions()?;
         let Definitions { mut program, columns, exprs, tables, hides_rows, .. } = self.definitions;
         program.set_hides_rows(hides_rows);
         let fields = result.fields().iter();

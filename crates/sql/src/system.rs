@@ -5,6 +5,7 @@
 
 mod filter;
 mod profiles;
+mod rights;
 mod rows;
 mod scan;
 #[cfg(test)]
@@ -58,6 +59,7 @@ pub struct WorkerRow {
     pub address: String,
     pub zone: Option<String>,
     pub state: WorkerState,
+    pub state_since: chrono::DateTime<chrono::Utc>,
     pub slots: u32,
     pub memory_budget: Bytes,
     pub memory_peak: Bytes,
@@ -95,10 +97,12 @@ pub enum WorkerState {
     /// It lives, and cannot say what is on its disk. Its copies do not count.
     #[display("disk failed")]
     DiskFailed,
+    /// It went without draining, and has not come back.
+    Lost,
 }
 
 impl WorkerState {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Joining,
         Self::Active,
         Self::Draining,
@@ -109,7 +113,23 @@ impl WorkerState {
         Self::Retired,
         Self::Ahead,
         Self::DiskFailed,
+        Self::Lost,
     ];
+
+    /// What ails a worker in this state, if anything does.
+    pub fn trouble(self) -> Option<&'static str> {
+        Some(match self {
+            Self::Silent => "it is connected, but its heartbeats have stopped",
+            Self::CutOff => "many other workers cannot reach it",
+            Self::Slow => "it has kept many readers of its rows waiting",
+            Self::Ahead => "its disk knows a commit that the catalog lacks",
+            Self::DiskFailed => "it cannot list its disk",
+            Self::Lost => "its connection ended or stayed silent, and it had not drained",
+            Self::Joining | Self::Active | Self::Draining | Self::Retiring | Self::Retired => {
+                return None;
+            }
+        })
+    }
 }
 
 /// Makes the schema `system` visible to every statement.
@@ -121,7 +141,8 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("workers", Kind::Workers, rows::workers(&[], false)?),
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
         ("users", Kind::Users, rows::users(&[])?),
-        ("grants", Kind::Grants, rows::grants(&[])?),
+        ("grants", Kind::Grants, rights::grant_rows(&[])?),
+        ("audit", Kind::Audit, rights::audit_rows(&[])?),
         ("user_settings", Kind::UserSettings, rows::user_settings(&[])?),
         ("tables", Kind::Tables, rows::tables(&[])?),
         ("table_statistics", Kind::TableStatistics, rows::table_statistics(&[])?),
@@ -148,6 +169,7 @@ enum Kind {
     Coordinators,
     Users,
     Grants,
+    Audit,
     UserSettings,
     Tables,
     TableStatistics,
@@ -172,7 +194,7 @@ impl SystemTable {
         let reader = || reader.ok_or_else(|| Error::internal("a system table has no reader"));
         let narrowed = |reader: Arc<Identity>| QueryFilter {
             user: (!reader.admin).then(|| (&*reader).into()),
-            ..filter
+            ..filter.clone()
         };
         let reading = match self.kind {
             Kind::Workers => return Ok(vec![rows::workers(&live.workers(), reader()?.admin)?]),
@@ -181,9 +203,16 @@ impl SystemTable {
             Kind::TableStatistics => {
                 let reader = reader()?;
                 tokio::task::spawn_blocking(move || {
-                    let (users, mut health) = (catalog.users()?, tables.health()?);
-                    health.retain(|(table, _)| users.may_read(&reader, &table.definition.name));
+                    let (is_shown, mut health) =
+                        (rights::readable_by(&catalog, &reader)?, tables.health()?);
+                    health.retain(|(table, _)| is_shown(table));
                     Ok(vec![rows::table_statistics(&health)?])
+                })
+            }
+            Kind::Audit => {
+                let reader = reader()?;
+                tokio::task::spawn_blocking(move || {
+                    Ok(vec![rights::audit(&catalog, filter.ids, &reader)?])
                 })
             }
             kind @ (Kind::Users | Kind::Grants | Kind::UserSettings) => {
@@ -253,7 +282,7 @@ fn read_users(catalog: &Catalog, kind: Kind, reader: &Identity) -> Result<Vec<Re
             let settings = users.settings().into_iter().filter(|it| it.0.is_none_or(is_shown));
             rows::user_settings(&Vec::from_iter(settings))?
         }
-        _ => rows::grants(&Vec::from_iter(users.grants().into_iter().filter(|it| is_shown(it.1))))?,
+        _ => rights::grants(catalog, reader)?,
     }])
 }
 
@@ -262,12 +291,12 @@ const NO_TABLE: &str = "(kept files)";
 
 /// A table that cannot be listed is shown all the same, with no count of files.
 async fn read_tables(tables: &Tables, reader: &Identity) -> Result<RecordBatch> {
-    let (users, all) = (tables.catalog().users()?, tables.catalog().tables().into_iter());
-    let counting =
-        all.filter(|it| users.may_read(reader, &it.definition.name)).map(|table| async move {
-            let files = tables.count_files(Arc::clone(&table)).await.ok().flatten();
-            (table, files)
-        });
+    let (is_shown, all) =
+        (rights::readable_by(tables.catalog(), reader)?, tables.catalog().tables().into_iter());
+    let counting = all.filter(|it| is_shown(it)).map(|table| async move {
+        let files = tables.count_files(Arc::clone(&table)).await.ok().flatten();
+        (table, files)
+    });
     let counting = futures::stream::iter(counting.collect::<Vec<_>>());
     let mut counted = counting.buffered(TABLES_LISTED_AT_ONCE).collect::<Vec<_>>().await;
     let mut short = tables.under_replicated().await?;

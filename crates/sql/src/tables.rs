@@ -5,6 +5,8 @@
 //! statement: it is never taken for a smaller one.
 
 mod access;
+mod alteration;
+mod clustering;
 mod constraints;
 mod create;
 mod creation;
@@ -14,6 +16,7 @@ mod ddl;
 mod defaults;
 mod export;
 mod footer;
+mod gathering;
 mod growth;
 mod health;
 mod hive;
@@ -24,7 +27,7 @@ mod listing;
 mod listing_room;
 mod load;
 mod managed;
-mod namespace;
+mod modification;
 mod options;
 mod pinned;
 mod refusals;
@@ -39,35 +42,42 @@ pub(crate) mod testing;
 mod tests;
 mod walk;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::SchemaRef;
-use datafusion::catalog::{CatalogProviderList, SchemaProvider};
-use datafusion::common::TableReference;
+use datafusion::catalog::SchemaProvider;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
-use datafusion::sql::parser::Statement;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use pivotwell_catalog::{Catalog, Scope, Table};
 pub use pivotwell_catalog::{ColumnStatistics, Statistics};
-use pivotwell_dialect::{CATALOG, SCHEMA};
 pub use pivotwell_executor::cast::cast;
 pub use pivotwell_executor::print::print;
 use pivotwell_formats::storage::Tails;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
+pub use alteration::{Alteration, key_name};
+pub use clustering::with_former_position;
 pub use creation::{Creation, Source};
+pub use ddl::{name_of_parts, written_name};
 pub use export::{Outlet, Staging};
-pub(crate) use health::rows_in;
 pub use insertion::Insertion;
-use itertools::Itertools;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
+<<<<<<< main
 use namespace::{Namespace, Schemas};
 pub use options::{Options, extension};
+||||||| base
+use namespace::{Namespace, Schemas};
+pub use options::Options;
+=======
+pub use load::ForcedColumns;
+pub use modification::{Modification, Modifying, Verb};
+pub use options::Options;
+>>>>>>> growth
 pub use pinned::PinnedTable;
 pub(crate) use refusals::Refusals;
 use search::Search;
@@ -87,7 +97,7 @@ struct Shared {
     no_functions: Arc<TaskContext>,
     places: Arc<Places>,
     growth: Arc<growth::Growth>,
-    other_schemas: Schemas,
+    other_schemas: Arc<RwLock<BTreeMap<String, Arc<dyn SchemaProvider>>>>,
     stored: Arc<OnceLock<Arc<dyn StoredFiles>>>,
     notes: Arc<health::Notes>,
     /// By the table's id.
@@ -99,9 +109,7 @@ struct Shared {
 impl Tables {
     /// `base` has the functions, rules and options. Fails if an allowed path cannot be resolved.
     pub fn new(catalog: Catalog, base: SessionState, allow_paths: &[PathBuf]) -> Result<Self> {
-        let mut base = with_generator(base);
-        let other_schemas = Schemas::default();
-        base.register_catalog_list(Namespace::list(&catalog, &other_schemas, HashMap::new()));
+        let (base, other_schemas) = (with_generator(base), Arc::default());
         let places = Arc::new(Places::new(allow_paths)?);
         Ok(Self(Arc::new(Shared {
             growth: Arc::new(growth::Growth::new(catalog.clone())),
@@ -158,24 +166,6 @@ impl Tables {
         self.0.other_schemas.write().insert(name.to_owned(), schema);
     }
 
-    /// A live view of all schemas. Its users' tables can be described, and not read.
-    pub fn catalog_list(&self) -> Arc<dyn CatalogProviderList> {
-        Namespace::list(&self.0.catalog, &self.0.other_schemas, HashMap::new())
-    }
-
-    /// The state in which to plan `statement` for one run. Running it again takes a new one.
-    pub async fn state_for(&self, statement: &Statement) -> Result<SessionState> {
-        let pinned = self.pin_named(&names_in(&self.0.base, statement)?).await?;
-        let pinned = pinned.into_iter().map(|it| (it.name().to_owned(), Arc::new(it))).collect();
-        let mut state = SessionState::clone(&self.0.base);
-        state.register_catalog_list(Namespace::list(
-            &self.0.catalog,
-            &self.0.other_schemas,
-            pinned,
-        ));
-        Ok(state)
-    }
-
     /// Names that are no tables are passed over.
     async fn pin_named(&self, names: &[String]) -> Result<Vec<PinnedTable>> {
         let catalog = &self.0.catalog;
@@ -203,7 +193,7 @@ impl Tables {
         }
     }
 
-    pub(crate) fn schema_named(&self, name: &str) -> Option<Arc<dyn SchemaProvider>> {
+    pub fn schema_named(&self, name: &str) -> Option<Arc<dyn SchemaProvider>> {
         self.0.other_schemas.read().get(name).cloned()
     }
 
@@ -301,21 +291,4 @@ fn with_generator(base: SessionState) -> SessionState {
         .get_or_insert_default()
         .extend([pivotwell_executor::generator::function()]);
     builder.build()
-}
-
-/// Those in the schema `public`, each once.
-fn names_in(state: &SessionState, statement: &Statement) -> Result<Vec<String>> {
-    // It may replace a table whose files are gone.
-    if matches!(statement, Statement::CreateExternalTable(_)) {
-        return Ok(Vec::new());
-    }
-    let references = state.resolve_table_references(statement);
-    let references =
-        references.map_err(|error| Error::new(SqlState::SYNTAX_OR_ACCESS_RULE, error.message()))?;
-    Ok(references.iter().filter(|it| is_public(it)).map(|it| it.table().into()).unique().collect())
-}
-
-fn is_public(reference: &TableReference) -> bool {
-    reference.catalog().is_none_or(|it| it == CATALOG)
-        && reference.schema().is_none_or(|it| it == SCHEMA)
 }

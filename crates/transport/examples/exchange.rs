@@ -1,7 +1,7 @@
 //! Measures the exchange alone: `cargo run --release --example exchange`.
 //!
 //! It prints milliseconds of CPU time, of the whole process, for each 100 MB of rows: the best run
-//! in two seconds. A remote read crosses loopback, so it counts both the holder and the reader.
+//! in 0.6 s. A remote read crosses loopback, so it counts both the holder and the reader.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,8 +13,8 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use pivotwell_exchange::{ExchangeReader, OutputStore, Request, compact_bytes};
 use pivotwell_protocol::{
-    AttemptId, BUCKETS, Blocks, Bytes, ColumnId, ExchangeId, Layout, Manifest, OutputLocation,
-    QueryId, Selection, Sink, SortKey,
+    AttemptId, Blocks, BucketRange, Bytes, ColumnId, ExchangeId, Layout, Manifest, OutputLocation,
+    PREFIXES, QueryId, Selection, Sink, SortKey,
 };
 use pivotwell_transport::{flight, socket};
 use rand::{RngExt, SeedableRng};
@@ -30,7 +30,7 @@ static ALLOCATOR_OPTIONS: &[u8; 21] = b"oversize_threshold:0\0";
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 const BYTES: usize = 100_000_000;
-const TIME_FOR_EACH_FIGURE: Duration = Duration::from_secs(2);
+const TIME_FOR_EACH_FIGURE: Duration = Duration::from_millis(600);
 const QUERY: QueryId = QueryId(1);
 const EXCHANGE: ExchangeId = ExchangeId(1);
 const KEY: ColumnId = ColumnId(0);
@@ -111,11 +111,13 @@ impl Bench {
         batches: &[RecordBatch],
         layout: Layout,
         sketch: &[ColumnId],
+        readers: u32,
     ) -> Result<()> {
         self.store.discard_query(QUERY);
         let columns = (0..4).map(ColumnId).collect();
         let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: sketch.to_vec() };
-        let mut writer = self.store.writer(QUERY, AttemptId(0), &sink, &batches[0].schema())?;
+        let mut writer =
+            self.store.writer(QUERY, AttemptId(0), &sink, &batches[0].schema(), readers)?;
         batches.iter().try_for_each(|batch| writer.push(batch))?;
         let rows = writer.finish()?.size.rows;
         let output = OutputLocation { attempt: AttemptId(0), holder: 0, rows };
@@ -124,10 +126,10 @@ impl Bench {
     }
 
     /// Reads every row, as `tasks` tasks would one after another.
-    async fn read(&self, reader: &ExchangeReader, like: &RecordBatch, tasks: u16) -> Result<()> {
-        let (width, mut rows) = (BUCKETS / tasks, 0);
-        for first in (0..BUCKETS).step_by(width.into()) {
-            let selection = Selection::Buckets(first..first + width);
+    async fn read(&self, reader: &ExchangeReader, like: &RecordBatch, tasks: u32) -> Result<()> {
+        let (width, mut rows) = (PREFIXES / tasks, 0);
+        for first in (0..PREFIXES).step_by(width as usize) {
+            let selection = Selection::Buckets(BucketRange { prefixes: first..first + width });
             let blocks = [Blocks { exchange: EXCHANGE, outputs: 0..1, selection }];
             let manifest = |_| Some(Arc::clone(&self.manifest));
             let mut batches =
@@ -166,7 +168,7 @@ async fn main() -> Result<()> {
         for (layout, sketch) in [(sorted.clone(), &[][..]), (hashed(), &[]), (hashed(), &[KEY])] {
             print!(
                 " {:.0} |",
-                cpu_ms(async || bench.write(batches, layout.clone(), sketch)).await?
+                cpu_ms(async || bench.write(batches, layout.clone(), sketch, 1)).await?
             );
         }
         println!();
@@ -189,11 +191,27 @@ async fn main() -> Result<()> {
         println!(" {} |", frames.map(|frame| frame.stored_bytes()).sum::<usize>() / 1_000_000);
     }
 
+    println!("\nWritten and read locally, laid out for one reader and for all of them:\n");
+    println!("| Readers | 512 | 1,024 | 2,048 | 4,096 | 16,384 |\n|---|---|---|---|---|---|");
+    for (name, batches, bench) in cases.iter_mut().filter(|it| !it.0.starts_with("Skewed")) {
+        print!("| {name} |");
+        for tasks in [512, 1024, 2048, 4096, 16_384] {
+            for expected in [1, tasks] {
+                let write = cpu_ms(async || bench.write(batches, hashed(), &[], expected)).await?;
+                let read =
+                    cpu_ms(async || bench.read(&bench.local, &batches[0], tasks).await).await?;
+                print!(" {write:.0}+{read:.0}");
+            }
+            print!(" |");
+        }
+        println!();
+    }
+
     let (mut bench, tiny) = (Bench::new(Bytes::mib(1)).await?, batch(Data::Strings, &mut random)?);
     let mut micros = Vec::new();
     for _ in 0..1001 {
         let start = Instant::now();
-        bench.write(&[tiny.slice(0, 50)], hashed(), &[KEY])?;
+        bench.write(&[tiny.slice(0, 50)], hashed(), &[KEY], 1)?;
         bench.read(&bench.remote, &tiny, 1).await?;
         micros.push(start.elapsed().as_micros());
     }

@@ -5,7 +5,12 @@
 //! another cluster.
 
 mod claims;
+<<<<<<< main
 mod silence;
+||||||| base
+=======
+mod envelope;
+>>>>>>> growth
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -30,6 +35,8 @@ use tonic::server::{NamedService, StreamingService};
 use tonic::{Request, Response, Status, Streaming};
 
 use self::claims::Claims;
+use self::envelope::{Down, Unfetched, Up};
+use crate::flight::{Client, OfferedManifests};
 use crate::{reason_for, socket};
 
 static VERSION: std::sync::OnceLock<&str> = std::sync::OnceLock::new();
@@ -121,8 +128,13 @@ pub struct WorkerLink {
 /// says hello. Workers that no other worker connects take their detours here too.
 pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLink> {
     let (links, accepted) = mpsc::unbounded_channel();
-    let routes =
-        crate::flight::forwarding().add_service(Control { links, host, claims: Claims::default() });
+    let (claims, manifests) = (Claims::default(), OfferedManifests::default());
+    let routes = crate::flight::forwarding(manifests.clone()).add_service(Control {
+        links,
+        host,
+        claims,
+        manifests,
+    });
     let serving =
         socket::serve(listener, routes, usize::MAX).into_stream().filter_map(|()| async move {
             tracing::error!("no longer accepting workers");
@@ -140,10 +152,17 @@ pub async fn join(
     hello: Hello,
     allegiance: &Allegiance,
     reports: impl Stream<Item = Report> + Send + 'static,
+<<<<<<< main
     is_needed_elsewhere: impl Fn() -> bool + Send + Sync + 'static,
+||||||| base
+=======
+    peers: Client,
+>>>>>>> growth
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let version = MetadataValue::try_from(&hello.version).map_err(Error::internal)?;
-    let mut request = Request::new(stream::iter([Report::Hello(hello)]).chain(reports));
+    let reports = stream::iter([Report::Hello(hello)]).chain(reports);
+    let (reports, opener) = envelope::of_worker(coordinator, peers, reports);
+    let mut request = Request::new(reports);
     request.metadata_mut().insert(VERSION_HEADER, version);
     put_standing(request.metadata_mut(), allegiance);
 
@@ -154,12 +173,19 @@ pub async fn join(
     let path = http::uri::PathAndQuery::from_static(PATH);
     let response = client.streaming(request, path, Postcard::new()).await.map_err(broken)?;
     let host = standing(response.metadata()).map_err(broken)?;
+<<<<<<< main
     let silence = silence::watch(channel, coordinator.to_owned(), is_needed_elsewhere);
     let mut orders = response.into_inner().map_err(broken).take_until(silence.boxed());
     let next = move |cx: &mut Context<'_>| {
         orders.poll_next_unpin(cx).map(|order| order.or_else(|| orders.take_result().map(Err)))
     };
     Ok((host, stream::poll_fn(next).boxed()))
+||||||| base
+    Ok((host, response.into_inner().map_err(broken).boxed()))
+=======
+    let orders = response.into_inner().map_err(broken);
+    Ok((host, orders.and_then(move |down| opener.clone().open(down)).boxed()))
+>>>>>>> growth
 }
 
 fn broken(status: Status) -> Error {
@@ -177,12 +203,13 @@ struct Control {
     links: mpsc::UnboundedSender<WorkerLink>,
     host: Host,
     claims: Claims,
+    manifests: OfferedManifests,
 }
 
-type Orders = BoxStream<'static, Result<Order, Status>>;
+type Orders = BoxStream<'static, Result<Down, Status>>;
 
 impl Control {
-    async fn admit(self, request: Request<Streaming<Report>>) -> Result<Response<Orders>, Status> {
+    async fn admit(self, request: Request<Streaming<Up>>) -> Result<Response<Orders>, Status> {
         let theirs = request.metadata().get(VERSION_HEADER).and_then(|value| value.to_str().ok());
         if theirs != Some(version()) {
             let refusal = format!(
@@ -201,7 +228,7 @@ impl Control {
             Status::permission_denied(refusal.message)
         })?;
         let mut incoming = request.into_inner();
-        let Some(Report::Hello(hello)) = incoming.message().await? else {
+        let Some(Up::Report(Report::Hello(hello))) = incoming.message().await? else {
             return Err(Status::failed_precondition("the stream must begin with a hello"));
         };
         let claim = self.claims.claim(&hello)?;
@@ -213,11 +240,15 @@ impl Control {
                 let report = incoming.message().await.ok()??;
                 held.1.renew().then_some((report, (incoming, held)))
             });
+        let unfetched = Unfetched::new(self.manifests);
+        let receiving = unfetched.clone();
+        let reports = reports.filter_map(move |up| std::future::ready(receiving.receive(up)));
         self.links
             .send(WorkerLink { hello, orders, reports: reports.fuse().boxed() })
             .map_err(|_| Status::unavailable("the coordinator is stopping"))?;
         let outgoing = UnboundedReceiverStream::new(outgoing).take_until(abandoned);
-        let mut response = Response::new(outgoing.map(Ok).boxed());
+        let mut response =
+            Response::new(outgoing.map(move |order| Ok(unfetched.send(order))).boxed());
         put_standing(response.metadata_mut(), &self.host);
         Ok(response)
     }
@@ -227,12 +258,12 @@ impl NamedService for Control {
     const NAME: &'static str = "pivotwell.Control";
 }
 
-impl StreamingService<Report> for Control {
-    type Response = Order;
+impl StreamingService<Up> for Control {
+    type Response = Down;
     type ResponseStream = Orders;
     type Future = BoxFuture<'static, Result<Response<Orders>, Status>>;
 
-    fn call(&mut self, request: Request<Streaming<Report>>) -> Self::Future {
+    fn call(&mut self, request: Request<Streaming<Up>>) -> Self::Future {
         self.clone().admit(request).boxed()
     }
 }
@@ -321,6 +352,10 @@ mod tests {
         }
     }
 
+    fn peers() -> Client {
+        Client::new(tokio::runtime::Handle::current())
+    }
+
     /// A coordinator's address, and the links that it accepts.
     async fn coordinator() -> (String, mpsc::UnboundedReceiver<WorkerLink>) {
         let listener = socket::listen("127.0.0.1:0").await.unwrap();
@@ -338,18 +373,33 @@ mod tests {
         let (address, mut links) = coordinator().await;
         let beat = Report::Heartbeat(Heartbeat::default());
         let reports = stream::iter([beat.clone()]).chain(stream::pending());
+<<<<<<< main
         let mut orders =
             join(&address, hello(version()), &Allegiance::default(), reports, || false)
                 .await
                 .unwrap()
                 .1;
+||||||| base
+        let mut orders =
+            join(&address, hello(version()), &Allegiance::default(), reports).await.unwrap().1;
+=======
+        let mut orders = join(&address, hello(version()), &Allegiance::default(), reports, peers())
+            .await
+            .unwrap()
+            .1;
+>>>>>>> growth
 
         let mut link = links.recv().await.unwrap();
         assert_eq!(link.hello, hello(version()));
         assert_eq!(link.reports.next().await, Some(beat));
 
         let large = Order::Open {
+<<<<<<< main
             smallest_budget: Default::default(),
+||||||| base
+=======
+            route: Vec::new(),
+>>>>>>> growth
             term: Term::first(QueryId(7)),
             program: vec![3; 20 << 20].into(),
             recoverable: false,
@@ -372,7 +422,12 @@ mod tests {
             hello(version()),
             &Allegiance::default(),
             UnboundedReceiverStream::new(reports),
+<<<<<<< main
             || false,
+||||||| base
+=======
+            peers(),
+>>>>>>> growth
         )
         .await;
         let mut link = links.recv().await.unwrap();
@@ -384,7 +439,16 @@ mod tests {
     async fn a_worker_of_another_version_is_told_both_versions() {
         let (address, mut links) = coordinator().await;
         let refusal =
+<<<<<<< main
             join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending(), || false)
+||||||| base
+        let refusal = join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending())
+            .await
+            .err()
+            .unwrap();
+=======
+            join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending(), peers())
+>>>>>>> growth
                 .await
                 .err()
                 .unwrap();

@@ -10,7 +10,9 @@ mod client;
 mod detours;
 mod files;
 mod forward;
+mod manifests;
 mod server;
+mod shared;
 mod threads;
 mod traffic;
 
@@ -19,14 +21,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pivotwell_exchange::Request;
-use pivotwell_protocol::FileCall;
+use pivotwell_protocol::{FileCall, QueryId, Route};
 
 pub use client::Client;
 pub use files::FileService;
 pub use forward::Forwarder;
+pub(crate) use manifests::{Offer, OfferedManifests};
 pub(crate) use server::forwarding;
+<<<<<<< main
 pub use server::{serve, serve_worker, stuck};
 pub use traffic::{QueryTraffic, Traffic};
+||||||| base
+pub use server::{serve, serve_worker};
+pub use traffic::{QueryTraffic, Traffic};
+=======
+pub use server::{serve, serve_worker};
+pub use traffic::{FileWait, QueryTraffic, Traffic};
+>>>>>>> growth
 
 /// A ticket.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -42,6 +53,15 @@ enum Wanted<'a> {
         to: String,
         ticket: Bytes,
     },
+    /// Answered with the reply of `holder`, which is [shared] along the `route`.
+    Shared {
+        holder: String,
+        ticket: Bytes,
+        query: Option<QueryId>,
+        route: Route,
+    },
+    /// Answered by a coordinator with one frame, which has this checksum.
+    Manifest(Bytes),
 }
 
 impl Wanted<'_> {

@@ -28,7 +28,7 @@ const MAX_HANDSHAKES: usize = 1024;
 const TIME_BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
 /// TLS asks the socket for 4 KiB at a time, which is too many system calls for a shuffle.
-const READ_BUFFER_BYTES: usize = 32 << 10;
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Those of `callers` that prove to be members.
 pub fn accept(

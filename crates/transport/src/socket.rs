@@ -37,7 +37,10 @@ const STREAM_WINDOW_BYTES: u32 = pivotwell_exchange::STREAM_WINDOW_BYTES as u32;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 /// A peer is heard only when a whole frame has arrived, so on a slow link a large one is silence.
-const FRAME_BYTES: u32 = 64 << 10;
+///
+/// Each frame is flushed by itself. With its headers it must fit the 64 KiB that TLS buffers and that the
+/// kernel sends as one, or the rest costs another system call and another packet.
+const FRAME_BYTES: u32 = 56 << 10;
 
 /// How many callers may wait to be accepted. The system ignores any more, which to them looks like
 /// a broken link, and all workers may call one at the same moment.

@@ -15,12 +15,15 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use pivotwell_containment::{Breach, Sandbox, restart};
 use pivotwell_dialect::size;
+use pivotwell_exchange::Sources;
 use pivotwell_executor::compile::{NARROW_BATCH_ROWS, Progress, TaskEnv, compile};
 use pivotwell_executor::program::Program;
+use pivotwell_filestore::QueryReader;
+use pivotwell_formats::scan::Files;
 use pivotwell_operators::join::JoinTable;
 use pivotwell_protocol::{
-    AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Manifest, Piece, SqlState, StageId,
-    StepPositions, Task, Wear,
+    AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Manifest, Piece, QueryId, Route,
+    SqlState, StageId, StepPositions, Task, Wear,
 };
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::holdings::Evictions;
@@ -63,7 +66,10 @@ pub struct OpenQuery {
     program: Arc<ProgramCache>,
     pub broadcast_cache: Arc<BroadcastCache>,
     pub memory: Arc<MemoryGauge>,
-    due: Arc<Due>,
+    pub sources: Arc<Sources>,
+    pub due: Arc<Due>,
+    files: Arc<Files>,
+    pub stored: QueryReader,
     decoders: Arc<Semaphore>,
     /// Of the stages whose rows have proved too wide for full batches.
     batch_rows: Mutex<HashMap<StageId, usize>>,
@@ -72,14 +78,24 @@ pub struct OpenQuery {
 }
 
 impl OpenQuery {
-    pub fn new(program: bytes::Bytes, user: String, node: &Node) -> Self {
+    pub fn new(
+        id: QueryId,
+        program: bytes::Bytes,
+        user: String,
+        route: Route,
+        node: &Node,
+    ) -> Self {
+        let stored = node.stored.reader(id, route);
         Self {
             user,
             encoded: program,
             program: node.new_program_cache(),
             broadcast_cache: node.new_broadcast_cache(),
             memory: Arc::default(),
+            sources: Arc::default(),
             due: Arc::default(),
+            files: Arc::new(node.files.with(Arc::new(stored.clone()))),
+            stored,
             decoders: Arc::new(Semaphore::new(node.hello.slots as usize)),
             batch_rows: Mutex::default(),
             seats: Mutex::default(),
@@ -371,19 +387,21 @@ impl Attempt {
             query: self.task.query,
             program,
             manifests: self.manifests.clone(),
-            files: node.files.clone(),
+            files: self.query.files.clone(),
             decoders: self.query.decoders.clone(),
-            destinations: node.destinations.among(self.task.disks.clone().unwrap_or_default()),
+            destinations: node.destinations.of(&self.task),
             store: node.store.clone(),
-            reader: node.reader.clone(),
+            reader: node.reader.following(self.query.sources.clone(), None),
             batch_rows,
             frugal,
         };
-        let supply = Supply { task_env, bytes_read: self.progress.broadcast.clone() };
+        let mut supply = Supply { task_env, bytes_read: self.progress.broadcast.clone() };
         let meter = &self.progress.meter;
         let lending = self.query.broadcast_cache.lend(&self.task.fragment, &supply, meter);
         let loan = self.cancelled.run_until_cancelled(lending).await;
         let loan = loan.unwrap_or(Err(Failure::Cancelled)).map_err(raise)?;
+        supply.task_env.reader =
+            node.reader.following(self.query.sources.clone(), Some(self.task.attempt));
         let plan = compile(&self.task, &supply.task_env, &loan.broadcasts, &self.progress)?;
         let pool = meter.watch(pool, self.query.memory.clone());
         let context =

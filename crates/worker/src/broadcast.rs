@@ -64,7 +64,7 @@ impl BroadcastCache {
             };
             Some(meter.during(step, table).inspect_ok(count))
         });
-        let filters = fragment.runtime_filters();
+        let filters = Vec::from_iter(fragment.all_runtime_filters());
         let tables = try_join_all(tables.collect::<Vec<_>>());
         let filters = try_join_all(filters.iter().map(|filter| self.filter(filter, supply)));
         let (tables, filters) =

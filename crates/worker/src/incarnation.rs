@@ -22,7 +22,7 @@ use pivotwell_executor::compile::Progress;
 use pivotwell_executor::program::Program;
 use pivotwell_protocol::{
     AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Owners, Pace,
-    QueryId, Report, Result, SqlState, StageId, Task, Term, Usage,
+    QueryId, Report, Result, Route, SqlState, StageId, Task, Term, Usage,
 };
 use pivotwell_transport::flight::QueryTraffic;
 use pivotwell_transport::socket;
@@ -158,21 +158,42 @@ impl Incarnation {
     fn take(&mut self, order: Order) -> Result<()> {
         self.notice_displacement()?;
         match order {
+<<<<<<< main
             Order::Open { term, program, recoverable, payer, owners, smallest_budget } => {
                 let smallest = memory::Budget::new(smallest_budget.max(memory::SMALLEST_BUDGET), 1);
                 pivotwell_dialect::size::set_portable_row_limit(smallest.row());
+||||||| base
+            Order::Open { term, program, recoverable, payer, owners } => {
+=======
+            Order::Open { term, program, recoverable, payer, owners, route } => {
+>>>>>>> growth
                 let user = payer.user.clone();
                 self.node.store.bookkeeping().enroll(term.query, payer.clone());
                 self.node.disk.enroll(term.query, payer);
-                return self.open(term, owners, program, user, recoverable);
+                return self.open(term, owners, program, user, route, recoverable);
             }
+<<<<<<< main
             Order::Seal { query: id, manifest } => {
                 if let Some(query) = self.queries.get_mut(&id) {
                     let entry = self.node.store.bookkeeping().charge_manifest(id, &manifest);
                     query.manifest_entries.insert(manifest.exchange, entry);
+||||||| base
+            Order::Seal { query, manifest } => {
+                if let Some(query) = self.queries.get_mut(&query) {
+=======
+            Order::Seal { query, manifest, route } => {
+                if let Some(query) = self.queries.get_mut(&query) {
+                    query.open.sources.set_route(manifest.exchange, route);
+>>>>>>> growth
                     Arc::make_mut(&mut query.manifests).insert(manifest.exchange, manifest);
                 }
             }
+            Order::Moved { query, moves } => {
+                if let Some(query) = self.queries.get(&query) {
+                    query.open.sources.add_moves(moves);
+                }
+            }
+            Order::Await(holders) => self.node.peers.await_holders(holders),
             Order::Pace(pace) => {
                 self.heartbeats = heartbeats(pace);
                 socket::set_patience(pace.patience);
@@ -185,7 +206,17 @@ impl Incarnation {
             Order::Restart => self.node.wear.order_restart(),
             Order::Detours(workers) => self.node.peers.set_detours(workers),
             Order::Probe(peer) => self.node.peers.probe(vec![peer]),
+<<<<<<< main
             Order::Await(holder) => self.node.peers.await_holder(holder),
+||||||| base
+=======
+            Order::Due(ranks) => {
+                for (query, due) in ranks {
+                    self.queries.get(&query).inspect(|query| query.open.due.revise(due));
+                }
+                self.node.turns.reorder();
+            }
+>>>>>>> growth
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
             Order::Discard { query, attempt, exchange } => {
@@ -210,6 +241,7 @@ impl Incarnation {
         owners: Owners,
         program: bytes::Bytes,
         user: String,
+        route: Route,
         recoverable: bool,
     ) -> Result<()> {
         let closed = CancellationToken::new();
@@ -217,8 +249,10 @@ impl Incarnation {
             return self.send(refusal);
         }
         let hides_rows = Program::hides_rows(&program);
-        let (open, manifests) =
-            (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());
+        let (open, manifests) = (
+            Arc::new(OpenQuery::new(term.query, program, user, route, &self.node)),
+            Arc::default(),
+        );
         let traffic = self.node.peers.traffic.open(term.query);
         let query = Query {
             term,
@@ -278,6 +312,7 @@ impl Incarnation {
             let outcome = Err(Failure::Query(Error::internal(format!("{id} is not open"))));
             return self.send(Report::Ended { query: id, attempt, outcome, usage: Box::default() });
         };
+        query.open.stored.note_hot(task.build_files.iter().flat_map(|it| it.hot_files()));
         let progress = Arc::new(Progress::new(&task.fragment));
         let cancelled = query.closed.child_token();
         let sandbox = Sandbox::new(None);
@@ -339,6 +374,10 @@ impl Incarnation {
         let running = self.running.values().map(|it| (it.query, it.attempt, it.progress.counts()));
         let (memory_resident, memory_peak) = memory::resident_and_peak();
         let stalled = self.running.values().filter(|it| it.sandbox.has_stalled());
+        let readers = self.queries.values().flat_map(|it| it.open.sources.stalled_readers());
+        let mut evicted = self.node.disk.evicted();
+        evicted.retain(|(query, _)| self.queries.contains_key(query));
+        evicted.iter().for_each(|&(query, _)| self.node.disk.pardon(query));
         let in_all = self.node.attempts_running.load(Relaxed);
         self.send(Report::Heartbeat(Heartbeat {
             running_for_others: in_all.saturating_sub(self.running.len()) as u32,
@@ -349,8 +388,17 @@ impl Incarnation {
             pinned: self.node.wear.is_pinned(),
             running: running.collect(),
             links,
+<<<<<<< main
             evicted: [self.node.disk.evicted(), self.node.store.bookkeeping().evicted()].concat(),
             slow_sources: self.node.peers.slow_sources(),
+||||||| base
+            evicted: self.node.disk.evicted(),
+            slow_sources: self.node.peers.slow_sources(),
+=======
+            scratch: self.node.disk.scratch(),
+            evicted,
+            stalled_readers: readers.collect(),
+>>>>>>> growth
             usage,
         }))
     }

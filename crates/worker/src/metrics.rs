@@ -47,12 +47,14 @@ impl Metrics {
                 }
                 "finished"
             }
-            Err(Failure::Cancelled) if hides_rows => return,
-            Err(Failure::Cancelled) => "cancelled",
+            Err(Failure::Cancelled | Failure::TooLarge | Failure::NeedsFiles(_)) if hides_rows => {
+                return;
+            }
+            Err(Failure::Cancelled | Failure::TooLarge | Failure::NeedsFiles(_)) => "cancelled",
             Err(failure) => {
                 tracing::warn!(%query, %attempt, %failure, "an attempt failed");
                 match failure {
-                    Failure::Refused { .. } => "refused",
+                    Failure::Refused { .. } | Failure::Scattered { .. } => "refused",
                     Failure::Unreadable { .. } => "unreadable",
                     Failure::Fatal(_) => "fatal",
                     _ => "failed",

@@ -18,7 +18,13 @@ use pivotwell_filestore::FileStore;
 use pivotwell_formats::scan::{Files, Kept};
 use pivotwell_formats::storage::{Buckets, Export, Folders, Storage};
 use pivotwell_protocol::{
+<<<<<<< main
     Bytes, Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
+||||||| base
+    Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
+=======
+    Error, Hello, Holder, QueryId, Result, SqlState, Target, Task, Wear, most_peers,
+>>>>>>> growth
 };
 use pivotwell_runtime::disk::{Disk, empty_folder};
 use pivotwell_runtime::failure::raise;
@@ -47,7 +53,8 @@ pub struct Node {
     spills: PathBuf,
     shelves: Mutex<Vec<Weak<BroadcastCache>>>,
     programs: Mutex<Vec<Weak<ProgramCache>>>,
-    pub files: Arc<Files>,
+    /// Each query adds its own reader of the stored files.
+    pub files: Files,
     pub stored: FileStore,
     pub destinations: Targets,
     pub store: OutputStore,
@@ -79,7 +86,7 @@ impl Node {
         let mut state = pivotwell_dialect::session_state();
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = budget.batch();
         let remote = flight::Client::new(network.handle.clone()).keeping(most_peers(config.memory));
-        let remote = remote.counting(network.traffic.clone());
+        let remote = remote.counting(network.traffic.clone()).sharing(store.clone(), config.memory);
         let (peers, sockets) = (remote.clone(), network.handle.clone());
         let stored = FileStore::open(
             &config.dir,
@@ -88,13 +95,13 @@ impl Node {
             peers,
             sockets,
             config.repair_rate,
+            budget.recent_reads(),
         )?;
         let folders = Arc::new(Folders::new(&config.allow_paths));
         let buckets = Arc::new(Buckets::new(&config.allow_paths)?);
         let kept = MemoryConsumer::new("kept bytes").register(&(pool.clone() as _));
         let kept = Kept::new(kept, budget.kept());
-        let storages: Vec<Arc<dyn Storage>> =
-            vec![Arc::new(stored.clone()), folders.clone(), buckets.clone()];
+        let storages: Vec<Arc<dyn Storage>> = vec![folders.clone(), buckets.clone()];
         let turns = Turns::new(config.slots);
         Ok(Self {
             destinations: Targets {
@@ -109,7 +116,7 @@ impl Node {
                 buckets,
                 network: network.handle.clone(),
             },
-            files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers(), kept)),
+            files: Files::new(storages, network.handle.clone(), budget.footers(), kept),
             compute: compute_threads(budget, turns.clone())?,
             wear: WearGauge::default(),
             turns,
@@ -185,10 +192,11 @@ impl Node {
         cache
     }
 
-    /// Drops what is kept only to save work: footers, bytes from buckets, idle broadcasts, and
+    /// Drops what is kept only to save work: footers, fetched bytes, idle broadcasts, and
     /// decoded programs.
     pub fn drop_caches(&self) {
         self.files.forget();
+        self.stored.drop_cache();
         let shelves: Vec<_> = self.shelves.lock().iter().filter_map(Weak::upgrade).collect();
         shelves.iter().for_each(|broadcast_cache| broadcast_cache.clear());
         let programs: Vec<_> = self.programs.lock().iter().filter_map(Weak::upgrade).collect();
@@ -232,11 +240,11 @@ pub struct Targets {
 }
 
 impl Targets {
-    /// For a task that may give copies to `disks`.
-    pub fn among(&self, disks: Vec<Arc<Holder>>) -> Arc<Destinations> {
+    pub fn of(&self, task: &Task) -> Arc<Destinations> {
+        let (disks, place, home) = (task.disks.clone().unwrap_or_default(), task.place, task.home);
         let Self { own, stored, folders, buckets, network } = self.clone();
         Arc::new(move |target| match target {
-            Target::Table(table) => Ok(stored.destination(table, own.clone(), &disks)),
+            Target::Table(table) => Ok(stored.destination(table, own.clone(), &disks, place, home)),
             Target::Folder(folder) => {
                 Ok(Arc::new(Export::new(folder, &folders, &buckets, &network).map_err(raise)?))
             }

@@ -73,7 +73,12 @@ impl Coordinator {
         let expr = (lit(1i64) / program::column(PROBE)).eq(lit(1i64));
         program.add_expr(&expr, &pivotwell_dialect::session_state().task_ctx()).unwrap();
         self.order(Order::Open {
+<<<<<<< main
             smallest_budget: crate::memory::SMALLEST_BUDGET,
+||||||| base
+=======
+            route: Vec::new(),
+>>>>>>> growth
             term,
             program: program.encode(),
             recoverable,
@@ -87,10 +92,15 @@ impl Coordinator {
     }
 
     fn run(&self, attempt: u32, fragment: Fragment, rows: u64) {
-        let pieces = vec![Piece::Rows(FileRows { file: Arc::default(), rows: 0..rows })];
+        let pieces = vec![Piece::Rows(FileRows { rows: 0..rows, ..FileRows::default() })];
         self.order(Order::Run(Task {
             alone: false,
+            readers: 1,
             disks: None,
+            place: Default::default(),
+            home: None,
+            own_keys: Vec::new(),
+            build_files: Vec::new(),
             due: Default::default(),
             query: QUERY,
             stage: StageId(0),
@@ -137,7 +147,7 @@ impl Coordinator {
             outputs: vec![OutputLocation { attempt: AttemptId(0), holder: 0, rows: Rows(10) }],
             only: None,
         };
-        self.order(Order::Seal { query: QUERY, manifest: Arc::new(manifest) });
+        self.order(Order::Seal { query: QUERY, manifest: Arc::new(manifest), route: Vec::new() });
     }
 }
 
@@ -147,6 +157,7 @@ fn series(column: ColumnId, steps: Vec<Step>, layout: Layout) -> Fragment {
         fields: vec![(0, column)],
         filters: Vec::new(),
         runtime_filters: Vec::new(),
+        key_ranges: Vec::new(),
         output: vec![column],
     };
     let sink = Sink { exchange: ExchangeId(0), columns: vec![column], layout, sketch: Vec::new() };
@@ -168,7 +179,9 @@ fn broadcast_join(bytes: Bytes) -> Fragment {
         kind: JoinKind::Inner,
         keys: vec![JoinKey { probe: PROBE, build: BUILD, null_safe: false, by_bits: false }],
         residual: Vec::new(),
+        algorithm: Default::default(),
         build: Build {
+            in_place: None,
             side: build_side(),
             columns: vec![BUILD],
             size: Size { rows: Rows(10), bytes },

@@ -1,9 +1,9 @@
 //! Which attempts compute, when a worker has more of them than slots.
 //!
-//! An attempt computes in turns of a few milliseconds. Each turn goes to the attempt whose patience
-//! runs out first, and patience grows with the time until its query is due. So a short query's
-//! task takes a core from a long one's at once, whichever coordinators sent them. No core idles
-//! while an attempt could use it, and none waits for ever.
+//! An attempt computes in turns of a few milliseconds. Each turn goes to the query that comes first
+//! by its [`Precedence`]. So a short query's task takes a core from a long one's at once, and keeps
+//! it, whichever coordinators sent them. No core idles while an attempt could use it, and no attempt
+//! waits for ever.
 
 use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
@@ -13,14 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_containment::shield;
-
-/// An attempt waits for a turn for this part of the time until its query is due, and no longer than
-/// the limit, unless the others' patience has run out too.
-const PATIENCE_DIVISOR: u32 = 5;
-const LONGEST_PATIENCE: Duration = Duration::from_millis(200);
-/// A query's first tasks come before its length is known. Each turn that it has puts it off by this
-/// many times the turn's length, until the coordinator next says when it is due.
-const TASKS_TO_FOLLOW: u32 = 5;
+use pivotwell_protocol::{LONGEST_WAIT_FOR_A_TURN, Precedence};
 
 pub struct Turns {
     slots: u32,
@@ -28,7 +21,8 @@ pub struct Turns {
 }
 
 /// When a query is due. Its attempts share one, and so take turns evenly among themselves.
-pub struct Due(Mutex<Instant>);
+#[derive(Default)]
+pub struct Due(Mutex<Precedence>);
 
 #[derive(Default)]
 struct Queue {
@@ -36,15 +30,27 @@ struct Queue {
     width: usize,
     taken: usize,
     next_id: u64,
-    attempts: HashMap<u64, (Standing, Waker)>,
-    waiting: BTreeSet<(Instant, u64)>,
+    attempts: HashMap<u64, (Standing, Waker, Arc<Due>)>,
+    /// The waiting attempts, in two orders.
+    by_rank: BTreeSet<(Request, u64)>,
+    by_age: BTreeSet<(Instant, u64)>,
+    /// The last turn went to an attempt for having waited. The next does not, so that a crowd of
+    /// long attempts cannot shut out a short one.
+    served_by_age: bool,
+}
+
+/// A request for a turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Request {
+    rank: Duration,
+    made_at: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
     /// It waits for something else than a core.
     Asleep,
-    Waiting(Instant),
+    Waiting(Request),
     /// It has a core, and is about to be polled.
     Called,
     Computing {
@@ -62,21 +68,17 @@ struct Ticket {
 /// Gives up the attempt's place or its core, however it ends.
 struct Leaving(Arc<Ticket>);
 
-impl Default for Due {
-    fn default() -> Self {
-        Self(Mutex::new(Instant::now()))
-    }
-}
-
 impl Due {
     pub fn set(&self, after: Duration) {
-        *self.0.lock() = Instant::now() + after.min(LONGEST_PATIENCE * PATIENCE_DIVISOR);
+        *self.0.lock() = Precedence::new(after);
     }
 
-    fn deadline(&self) -> Instant {
-        let now = Instant::now();
-        now + (self.0.lock().saturating_duration_since(now) / PATIENCE_DIVISOR)
-            .min(LONGEST_PATIENCE)
+    pub fn revise(&self, after: Duration) {
+        self.0.lock().revise(after);
+    }
+
+    fn request(&self) -> Request {
+        Request { rank: self.0.lock().rank(), made_at: Instant::now() }
     }
 }
 
@@ -91,6 +93,17 @@ impl Turns {
         let mut queue = self.queue.lock();
         queue.width = width;
         queue.call(None);
+    }
+
+    /// Puts the waiting attempts in the order of their queries' present ranks.
+    pub fn reorder(&self) {
+        let mut queue = self.queue.lock();
+        let waiting = queue.by_rank.iter().map(|&(request, id)| {
+            (id, Request { rank: queue.attempts[&id].2.0.lock().rank(), ..request })
+        });
+        for (id, request) in waiting.collect::<Vec<_>>() {
+            queue.set(id, Standing::Waiting(request));
+        }
     }
 
     /// Runs `work` in turns. Returns also how long it computed.
@@ -111,7 +124,7 @@ impl Turns {
             let polled = work.as_mut().poll(&mut Context::from_waker(&waker));
             let turn = began.elapsed();
             busy += turn;
-            *ticket.due.0.lock() += turn * TASKS_TO_FOLLOW / ticket.turns.slots;
+            ticket.due.0.lock().charge(turn, ticket.turns.slots);
             if polled.is_pending() {
                 shield(|| ticket.end_turn());
             }
@@ -128,16 +141,27 @@ impl Queue {
     }
 
     fn set(&mut self, id: u64, standing: Standing) {
-        self.attempts.entry(id).and_modify(|attempt| attempt.0 = standing);
-        if let Standing::Waiting(deadline) = standing {
-            self.waiting.insert((deadline, id));
+        let Some((own, ..)) = self.attempts.get_mut(&id) else { return };
+        if let Standing::Waiting(request) = std::mem::replace(own, standing) {
+            self.by_rank.remove(&(request, id));
+            self.by_age.remove(&(request.made_at, id));
         }
+        if let Standing::Waiting(request) = standing {
+            self.by_rank.insert((request, id));
+            self.by_age.insert((request.made_at, id));
+        }
+    }
+
+    fn next_in_line(&mut self) -> Option<u64> {
+        let (&(since, oldest), &(_, first)) = (self.by_age.first()?, self.by_rank.first()?);
+        self.served_by_age = !self.served_by_age && since.elapsed() >= LONGEST_WAIT_FOR_A_TURN;
+        Some(if self.served_by_age { oldest } else { first })
     }
 
     /// Gives the free cores away. `polling` need not be woken.
     fn call(&mut self, polling: Option<u64>) {
         while self.taken < self.width
-            && let Some((_, id)) = self.waiting.pop_first()
+            && let Some(id) = self.next_in_line()
         {
             self.taken += 1;
             self.set(id, Standing::Called);
@@ -154,8 +178,8 @@ impl Ticket {
         if let Some(attempt) = queue.attempts.get_mut(&self.id) {
             attempt.1.clone_from(waker);
         } else {
-            queue.attempts.insert(self.id, (Standing::Asleep, waker.clone()));
-            queue.set(self.id, Standing::Waiting(self.due.deadline()));
+            queue.attempts.insert(self.id, (Standing::Asleep, waker.clone(), self.due.clone()));
+            queue.set(self.id, Standing::Waiting(self.due.request()));
             queue.call(Some(self.id));
         }
         let called = queue.attempts[&self.id].0 == Standing::Called;
@@ -168,7 +192,7 @@ impl Ticket {
     fn end_turn(&self) {
         let mut queue = self.turns.queue.lock();
         let woken = queue.attempts[&self.id].0 == Standing::Computing { woken: true };
-        let next = if woken { Standing::Waiting(self.due.deadline()) } else { Standing::Asleep };
+        let next = if woken { Standing::Waiting(self.due.request()) } else { Standing::Asleep };
         queue.set(self.id, next);
         queue.taken -= 1;
         queue.call(None);
@@ -177,7 +201,7 @@ impl Ticket {
     fn ask_for_turn(&self) {
         let mut queue = self.turns.queue.lock();
         let next = match queue.attempts.get(&self.id).map(|attempt| attempt.0) {
-            Some(Standing::Asleep) => Standing::Waiting(self.due.deadline()),
+            Some(Standing::Asleep) => Standing::Waiting(self.due.request()),
             Some(Standing::Computing { .. }) => Standing::Computing { woken: true },
             Some(Standing::Waiting(_) | Standing::Called) | None => return,
         };
@@ -196,11 +220,12 @@ impl Drop for Leaving {
     fn drop(&mut self) {
         let Ticket { turns, id, .. } = &*self.0;
         let mut queue = turns.queue.lock();
-        match queue.attempts.remove(id).map(|attempt| attempt.0) {
-            Some(Standing::Called | Standing::Computing { .. }) => queue.taken -= 1,
-            Some(Standing::Waiting(deadline)) => drop(queue.waiting.remove(&(deadline, *id))),
-            Some(Standing::Asleep) | None => {}
+        let standing = queue.attempts.get(id).map(|attempt| attempt.0);
+        if matches!(standing, Some(Standing::Called | Standing::Computing { .. })) {
+            queue.taken -= 1;
         }
+        queue.set(*id, Standing::Asleep);
+        queue.attempts.remove(id);
         queue.call(None);
     }
 }
@@ -217,8 +242,8 @@ mod tests {
         due
     }
 
-    #[tokio::test]
-    async fn an_attempt_that_is_due_takes_the_core_from_one_that_is_not() {
+    /// The long attempt comes first.
+    async fn order_of_turns(long: Arc<Due>, short: Arc<Due>) -> String {
         let (turns, log) = (Turns::new(1), Mutex::new(String::new()));
         let work = async |name| {
             for _ in 0..4 {
@@ -226,9 +251,19 @@ mod tests {
                 give_way().await;
             }
         };
-        let long = turns.clone().run(due_in(1), work('L'));
-        tokio::join!(biased; long, turns.run(due_in(0), work('s')));
-        assert_eq!(*log.lock(), "LLssssLL");
+        let long = turns.clone().run(long, work('L'));
+        tokio::join!(biased; long, turns.run(short, work('s')));
+        log.into_inner()
+    }
+
+    #[tokio::test]
+    async fn an_attempt_that_is_due_takes_the_core_from_one_that_is_not() {
+        assert_eq!(order_of_turns(due_in(1), due_in(0)).await, "LLssssLL");
+    }
+
+    #[tokio::test]
+    async fn a_query_of_a_second_does_not_share_the_core_with_a_longer_one() {
+        assert_eq!(order_of_turns(due_in(9), due_in(1)).await, "LLssssLL");
     }
 
     #[tokio::test]

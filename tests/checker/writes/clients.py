@@ -71,9 +71,9 @@ class Clients:
                 write = self._write(_draw_write(number, rng, case, own))
                 is_absent = case == "drop" and write.confirmed
             elif case == "read_own":
-                self._read(number, (rng.choice(self._own_tables),) * 2, _draw_settings(rng))
+                self._read(number, (rng.choice(self._own_tables),) * 2, draw_settings(rng))
             else:
-                self._read(number, (*LEDGERS, rng.choice(LEDGERS)), _draw_settings(rng))
+                self._read(number, (*LEDGERS, rng.choice(LEDGERS)), draw_settings(rng))
 
     def read_everything(self) -> list[Read]:
         """At each coordinator."""
@@ -123,10 +123,10 @@ def make_read(number: int, tables: tuple[str, ...], settings: dict) -> Read:
     return Read(f"query-{number}", "read", " UNION ALL ".join(scans), settings, tables=tables)
 
 
-def _draw_settings(rng: random.Random) -> dict:
+def draw_settings(rng: random.Random) -> dict:
     return {
         "file_statistics": rng.choice(["on", "off", "off"]),
-        "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle"]),
+        "join_strategy": rng.choice(["auto", "auto", "broadcast", "shuffle", "in_place"]),
         "pivot_chaos": rng.choice([0, 0, rng.randrange(1, 10**6)]),
     }
 
@@ -143,5 +143,5 @@ def _draw_write(number: int, rng: random.Random, case: str, table: str) -> Write
         "drop": f"DROP TABLE IF EXISTS {table}",
     }[case]
     adds = None if case == "drop" else Digest.of_whole(number, size)
-    settings = _draw_settings(rng)
+    settings = draw_settings(rng)
     return Write(f"query-{number}", case, sql, settings, "random" in sql, table=table, adds=adds)

@@ -49,11 +49,14 @@ class Backup(NamedTuple):
 @dataclass
 class Record(record.Record):
     backups: list[Backup] = field(default_factory=list)
-    #: Of the shared tables, once the last backup but one has been accepted.
+    #: Once the last backup but one has been accepted.
     restored: list[Read] = field(default_factory=list)
 
 
 class Clients(clients.Clients):
+    def create_tables(self, count: int) -> None:
+        clients.create_tables(self.doors, count)
+
     def _write(self, write: Write) -> Write:
         rng = random.Random(f"{self._seed} update {write.tag}")
         if write.case == "insert" and rng.random() < _UPDATES_SHARE:
@@ -133,21 +136,21 @@ class Plan(plain.Plan):
     longest_fault_seconds: float = 15
 
 
-def run(plan: Plan, folder: Path) -> Record:
+def run(plan: Plan, folder: Path, clients_type=Clients, nemesis=Nemesis) -> Record:
     seen = Record({}, plan.memory_mib << 20)
     environment = preloading(Path(__file__).with_name("failing_syncs.c"), folder)
     environment["FAILING_SYNCS"] = str(folder / "cluster" / "failing-syncs")
     environment["PIVOTWELL_REPAIR_AFTER_SECONDS"] = str(plan.repair_after_seconds)
     options = {"coordinators": plan.coordinators, "catalog": plan.catalog}
     with first.stage(
-        plan, KINDS, folder / "cluster", environment=environment, **options
+        plan, nemesis.KINDS, folder / "cluster", environment=environment, **options
     ) as cluster:
         _back_up(cluster, seen)
-        writers = Clients(Doors.of(cluster), seen, plan.seed)
-        clients.create_tables(writers.doors, plan.clients)
+        writers = clients_type(Doors.of(cluster), seen, plan.seed)
+        writers.create_tables(plan.clients)
         with ThreadPoolExecutor() as threads:
             backing_up = threads.submit(_keep_backing_up, cluster, seen, writers)
-            first.play(plan, cluster, seen, writers, Nemesis)
+            first.play(plan, cluster, seen, writers, nemesis)
         backing_up.result()
         await_every_end(cluster)
         first.read_history(cluster, seen)
@@ -155,7 +158,7 @@ def run(plan: Plan, folder: Path) -> Record:
         writers.read_everything()
         writers.doors = _lose_catalog(cluster, seen.backups[-2], "ACCEPT")
         before = len(seen.queries)
-        seen.restored = [it for it in writers.read_everything() if it.tables == clients.LEDGERS]
+        seen.restored = writers.read_everything()
         del seen.queries[before:]
     return seen
 
@@ -197,7 +200,7 @@ def restored_backup(seen: Record) -> Iterator[str]:
     backup, inserts = seen.backups[-2], [it for it in seen.writes if it.case == "insert"]
     due = {(it.table, it.adds) for it in inserts if it.confirmed and it.ended_at < backup.began_at}
     allowed = {(it.table, it.adds) for it in inserts if it.sent_at < backup.ended_at}
-    for read in seen.restored:
+    for read in (it for it in seen.restored if it.tables == clients.LEDGERS):
         scans = zip(read.tables, read.scans(), strict=True)
         found = {(table, digest) for table, scan in scans for digest in scan}
         if read.error or not due <= found <= allowed:

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use futures::future::{ready, try_join_all};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::runtime::Runtime;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
@@ -19,8 +19,16 @@ use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
+<<<<<<< main
     Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Transaction,
     Value, address, patiently, unavailable, waking_time,
+||||||| base
+    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Transaction,
+    Value, address, patiently, unavailable,
+=======
+    Access, Backend, Connection, Durability, PAGE_ROWS, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES,
+    TakePage, Transaction, Value, address, patiently, unavailable,
+>>>>>>> growth
 };
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
@@ -266,6 +274,21 @@ impl Connection for Session {
             let rows = self.client.query_raw(&statement, parameters).await?;
             rows.and_then(|row| async move { read(&row) }).try_collect().await
         })
+    }
+
+    fn pages(&mut self, sql: &str, parameters: &[Value], take: TakePage<'_>) -> Result<()> {
+        let statement = self.prepare(sql, parameters)?;
+        // Each page is waited for only so long, however many there are.
+        self.send_ahead("SET LOCAL statement_timeout = 0")?;
+        let rows = self.wait(self.client.query_raw(&statement, parameters))?;
+        let mut rows = pin!(rows.map(|row| read(&row?)).fuse());
+        loop {
+            let page: Vec<_> = self.wait(rows.by_ref().take(PAGE_ROWS).try_collect())?;
+            if page.is_empty() {
+                return Ok(());
+            }
+            take(page)?;
+        }
     }
 
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {

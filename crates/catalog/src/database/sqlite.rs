@@ -17,7 +17,7 @@ use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
 use super::log::{self, Log};
 use super::log_chain::{draw_tag, has_foreign_log, tag_of};
 use super::sqlite_writer::SqliteWriter;
-use super::{Access, Backend, Connection, Durability, Row, Runs, Value};
+use super::{Access, Backend, Connection, Durability, PAGE_ROWS, Row, Runs, TakePage, Value};
 
 /// How long a [`Durability::Soon`] write waits for others to share its sync.
 const SYNC_DELAY: Duration = Duration::from_millis(200);
@@ -249,6 +249,10 @@ impl Connection for Desk {
         self.current().rows(sql, parameters)
     }
 
+    fn pages(&mut self, sql: &str, parameters: &[Value], take: TakePage<'_>) -> Result<()> {
+        self.current().pages(sql, parameters, take)
+    }
+
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
         self.current().execute(sql, each)
     }
@@ -301,14 +305,18 @@ impl Connection for Handle {
     }
 
     fn rows(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Row>> {
+        self.prepared(sql, |it| it.query_map(params_from_iter(parameters), read_row)?.collect())
+    }
+
+    fn pages(&mut self, sql: &str, parameters: &[Value], take: TakePage<'_>) -> Result<()> {
         self.prepared(sql, |statement| {
-            let width = statement.column_count();
-            let read = |row: &rusqlite::Row| {
-                let columns = (0..width).map(|at| row.get_ref(at).map(column));
-                columns.collect::<rusqlite::Result<_>>().map(Row)
-            };
-            statement.query_map(params_from_iter(parameters), read)?.collect()
-        })
+            let mut rows = statement.query_map(params_from_iter(parameters), read_row)?.peekable();
+            let mut taken = Ok(());
+            while taken.is_ok() && rows.peek().is_some() {
+                taken = take(rows.by_ref().take(PAGE_ROWS).collect::<rusqlite::Result<_>>()?);
+            }
+            Ok(taken)
+        })?
     }
 
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
@@ -334,6 +342,15 @@ impl rusqlite::ToSql for Value {
             Self::Blob(blob) => blob.as_deref().map_or(ValueRef::Null, ValueRef::Blob).to_sql(to),
         }
     }
+}
+
+fn read_row(row: &rusqlite::Row) -> rusqlite::Result<Row> {
+    let width = row.as_ref().column_count();
+    let mut values = Vec::with_capacity(width);
+    for at in 0..width {
+        values.push(column(row.get_ref(at)?));
+    }
+    Ok(Row(values))
 }
 
 fn column(value: ValueRef) -> Value {

@@ -35,8 +35,8 @@ impl Row {
         &self.0
     }
 
-    pub(crate) fn set(&mut self, column: usize, value: &impl ToValue) {
-        self.0[column] = value.to_value();
+    pub(crate) fn into_values(self) -> Vec<Value> {
+        self.0
     }
 
     /// Columns count from 0.

@@ -24,6 +24,7 @@ pub enum Shown {
 impl Catalog {
     /// The queries that have not ended, and then the latest that have, with the start of their SQL.
     /// `search` is looked for in the SQL, the user and the application, whatever the case.
+    /// It may also be a query's id, as `24` or `q24`.
     pub fn recent_queries(
         &self,
         user: Option<&Owner>,
@@ -42,8 +43,10 @@ impl Catalog {
             Shown::Failed => "state = 'failed'",
         };
         let found = "lower(user_name || ' ' || application_name || ' ' || sql)";
-        let wanted =
-            format!("{own} AND {kind} AND ($2 = '%%' OR {found} LIKE lower($2) ESCAPE '!')");
+        let id = search.trim().trim_start_matches(['q', 'Q']).parse::<i64>().unwrap_or(-1);
+        let wanted = format!(
+            "{own} AND {kind} AND ($2 = '%%' OR query_id = {id} OR {found} LIKE lower($2) ESCAPE '!')"
+        );
         let active = format!("{select} WHERE finished_at IS NULL AND {wanted} LIMIT {MAX_ACTIVE}");
         let ended = format!(
             "{select} WHERE finished_at IS NOT NULL AND {wanted} AND submitted_at >= coalesce((

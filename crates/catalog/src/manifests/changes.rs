@@ -2,15 +2,41 @@
 
 use std::sync::Arc;
 
-use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState, WrittenFile};
+use itertools::Itertools;
+use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState};
+use pivotwell_snapshot::{RowSet, TableSnapshot, WrittenFile};
 
+<<<<<<< main
 use super::{Description, Layout, REVISION, encode};
 use crate::contents::{Edit, Meaning, Written};
+||||||| base
+use super::{Description, Layout, REVISION, encode};
+use crate::contents::{Edit, Written};
+=======
+use super::records::{NewFile, encode, rehomed};
+use super::row_numbers::pass_on_numbers;
+use super::{DeletionLogs, Layout, ManifestStore, REVISION};
+use crate::contents::{Edit, Written};
+>>>>>>> growth
 use crate::database::repeated;
+<<<<<<< main
 use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, Views, values};
+||||||| base
+use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, values};
+=======
+use crate::{
+    Catalog, Durability, Privilege, Statistics, Table, TableDefinition, Transaction, values,
+};
+
+/// In one transaction, for which commits wait.
+const RELISTINGS_AT_ONCE: usize = 256;
+/// In one round trip. It bounds the memory of a large commit.
+const FILES_AT_ONCE: usize = 4096;
+>>>>>>> growth
 
 /// What a write does with its files.
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "a statement has one")]
 pub enum Change {
     Create {
         definition: TableDefinition,
@@ -19,11 +45,34 @@ pub enum Change {
         /// The statement names no `copies`, so it may replace no table that has more than the layout.
         keeps_copies: bool,
     },
+    /// The files are all that the table with the id `old` has from now on.
+    Refill {
+        old: i64,
+        definition: TableDefinition,
+        layout: Layout,
+        reason: crate::Refill,
+        /// What the directory must follow.
+        changes: Vec<crate::DirectoryChange>,
+    },
     Append(Arc<Table>),
-    /// The files have the rows of `merged`, in the order of the manifest, and take their place.
+    /// Deletes rows, and appends the files. An updated row is deleted, and its new version appended.
+    Modify {
+        table: Arc<Table>,
+        /// What the statement needs. The commit checks them again.
+        privileges: Vec<Privilege>,
+        /// False if each new row has the keys of a deleted one. Those cannot clash with any other.
+        sets_keys: bool,
+        /// The table as the statement read it.
+        snapshot: TableSnapshot,
+        /// Positions in `snapshot`.
+        deleted: RowSet,
+    },
+    /// The files have the live rows of `merged`, and take the place of its files.
     Merge {
         table: Arc<Table>,
-        merged: Vec<FileId>,
+        merged: TableSnapshot,
+        /// Set if they are sorted, and not in their old order: the level of the table's clustering.
+        sorted: Option<u8>,
     },
 }
 
@@ -38,8 +87,10 @@ pub struct Relisting {
 impl Change {
     pub fn definition(&self) -> &TableDefinition {
         match self {
-            Self::Create { definition, .. } => definition,
-            Self::Append(table) | Self::Merge { table, .. } => &table.definition,
+            Self::Create { definition, .. } | Self::Refill { definition, .. } => definition,
+            Self::Append(table) | Self::Modify { table, .. } | Self::Merge { table, .. } => {
+                &table.definition
+            }
         }
     }
 }
@@ -64,10 +115,20 @@ impl Catalog {
         let revision = as_of.revision;
         let mut edits =
             Vec::from_iter(read.into_iter().map(|table| Edit::Read { table, revision }));
+<<<<<<< main
         edits.extend(views.into_iter().map(|name| {
             let meaning = as_of.views.get(&name).cloned().map_or(Meaning::Nothing, Meaning::View);
             Edit::ReadView(name, meaning)
         }));
+||||||| base
+=======
+        let keys_checked = |table: &Arc<Table>| {
+            let has_keys = self.layout(table)?.is_some_and(|it| !it.constraints.keys.is_empty());
+            let premise = Edit::KeysChecked { table: table.clone(), revision };
+            Result::<_>::Ok((has_keys && !files.is_empty()).then_some(premise))
+        };
+        let mut privileges = vec![Privilege::Insert];
+>>>>>>> growth
         let table = match change {
             Change::Create { definition, layout, replace, keeps_copies } => {
                 let (name, copies) = (definition.name.clone(), layout.copies);
@@ -81,52 +142,68 @@ impl Catalog {
                 });
                 table
             }
+            Change::Refill { old, definition, layout, reason, changes } => {
+                let table = self.new_table(definition, Statistics::default())?;
+                edits.push(Edit::Refill { old, table: table.clone(), layout, reason });
+                edits.extend(changes.into_iter().map(Edit::Directory));
+                table
+            }
             Change::Append(table) => {
-                let has_keys =
-                    self.layout(&table)?.is_some_and(|it| !it.constraints.keys.is_empty());
-                if has_keys && !files.is_empty() {
-                    edits.push(Edit::KeysChecked { table: table.clone(), revision });
+                edits.extend(keys_checked(&table)?);
+                table
+            }
+            Change::Modify { table, privileges: needed, sets_keys, snapshot, deleted } => {
+                edits.extend(keys_checked(&table)?.filter(|_| sets_keys));
+                privileges = needed;
+                if !deleted.is_empty() {
+                    let rows = snapshot.files().rows_by_file(&deleted)?;
+                    edits.push(Edit::Delete { table: table.id, rows, _pin: snapshot });
                 }
                 table
             }
-            Change::Merge { table, merged } => {
-                if let Some(manifest) = self.manifests()?.tables.get(&table.id) {
-                    manifest.pass_on_numbers(&merged, &mut files);
+            Change::Merge { table, merged, sorted } => {
+                if sorted.is_none() {
+                    pass_on_numbers(merged.files(), &mut files);
                 }
-                return self.edit([Edit::Merge { table: table.id, files, merged }]);
+                return self.edit([Edit::Merge { table: table.id, files, merged, sorted }]);
             }
         };
         let grow =
             move |now: &Table| Ok(Table { statistics: grown(&now.statistics), ..now.clone() });
-        edits.push(Edit::Append { table, files, grow: Box::new(grow) });
+        edits.push(Edit::Append { table, files, privileges, grow: Box::new(grow) });
         self.edit(edits)
     }
 
-    pub fn relist(&self, relistings: &[Relisting]) -> Result<()> {
-        self.revise(|db, revision| {
-            let rows = relistings.iter().map(|it| {
-                Ok(values![encode(&it.holders)?, revision, it.file.to_string(), it.changed])
-            });
-            db.execute_each(
-                "UPDATE stored_files SET holders = $1, changed = $2 WHERE id = $3 AND changed = $4",
-                rows.collect::<Result<Vec<_>>>()?,
-            )?;
-            let tables: std::collections::BTreeSet<_> =
-                relistings.iter().map(|it| it.table).collect();
-            touch(db, tables, revision)
-        })
+    /// Has the table sorted by these columns from now on, in the background. The transaction needs an open write.
+    pub fn cluster_by(&self, table: Arc<Table>, columns: Vec<usize>) -> Result<()> {
+        self.edit([Edit::ClusterBy { table, columns }])
     }
 
     /// Notes the stored tables that an earlier version has dropped or replaced. A commit notes its own.
     pub fn note_dropped(&self, epoch: EpochId) -> Result<()> {
         self.commit_change(|db| mark_dropped(db, revise_in(db, epoch)?))
     }
+}
+
+impl ManifestStore {
+    pub fn relist(&self, relistings: &[Relisting]) -> Result<()> {
+        relistings.chunks(RELISTINGS_AT_ONCE).try_for_each(|some| {
+            self.revise(|db, revision| {
+                let rows = some.iter().map(|Relisting { file, changed, holders, .. }| {
+                    let amendments = rehomed(db, *file, holders, revision)?;
+                    Ok(values![encode(holders)?, amendments, revision, file.to_string(), changed])
+                });
+                let sql = "UPDATE stored_files SET holders = $1, amendments = $2, changed = $3
+                           WHERE id = $4 AND changed = $5";
+                db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?)?;
+                touch(db, some.iter().map(|it| it.table).unique(), revision)
+            })
+        })
+    }
 
     /// For a change that is safe to repeat.
     pub(super) fn revise<T>(&self, change: impl Fn(&Transaction, u64) -> Result<T>) -> Result<T> {
-        repeated(|| {
-            self.database().write(Durability::Now, |db| change(db, db.advance(REVISION, 1)?))
-        })
+        repeated(|| self.database.write(Durability::Now, |db| change(db, db.advance(REVISION, 1)?)))
     }
 }
 
@@ -142,7 +219,7 @@ pub(crate) fn revise_in(db: &Transaction, epoch: EpochId) -> Result<u64> {
     db.advance(REVISION, 1)
 }
 
-/// Whether rows were added to the table after `revision`.
+/// Whether rows were added to the table, or deleted from it, after `revision`.
 pub(crate) fn has_rows_since(db: &Transaction, table: i64, revision: u64) -> Result<bool> {
     let sql = "SELECT id FROM stored_tables WHERE id = $1 AND appended > $2";
     Ok(db.value::<i64>(sql, &values![table, revision])?.is_some())
@@ -161,22 +238,59 @@ pub(crate) fn save_written(
     revision: u64,
     table: i64,
     written: &Written,
-    files: &[WrittenFile],
+    files: &[&WrittenFile],
+    logs: &mut DeletionLogs,
 ) -> Result<()> {
     if let Some(layout) = &written.layout {
         db.execute(
-            "INSERT INTO stored_tables (id, name, copies, rules, changed, purged)
+            "INSERT INTO stored_tables (id, name, copies, layout, changed, purged)
              SELECT id, name, $2, $3, 0, 0 FROM tables WHERE id = $1",
-            &values![table, layout.copies, encode(&(&layout.rules, &layout.constraints))?],
+            &values![table, layout.copies, layout.encode()?],
         )?;
     }
-    replace(db, revision, &written.merged)?;
-    add(db, table, revision, files)?;
-    if !written.adds_rows {
-        return touch(db, [table], revision);
+    if let Some(columns) = &written.cluster_by {
+        let stored =
+            db.value::<Vec<u8>>("SELECT layout FROM stored_tables WHERE id = $1", &values![table])?;
+        let mut layout = Layout::decode(0, &stored.unwrap_or_default())?;
+        layout.cluster_by(columns)?;
+        db.execute(
+            "UPDATE stored_tables SET layout = $1 WHERE id = $2",
+            &values![layout.encode()?, table],
+        )?;
     }
-    let sql = "UPDATE stored_tables SET changed = $1, appended = $1 WHERE id = $2";
-    db.execute(sql, &values![revision, table]).map(drop)
+    let mut files = files.iter().copied().map(NewFile::of).collect::<Result<Vec<_>>>()?;
+    if written.sorted.is_some() {
+        let carried_over = written.deleted.values().map(RowSet::len).sum();
+        logs.replace_by_sorted(db, revision, &written.merged, carried_over)?;
+    } else {
+        logs.replace(
+            db,
+            revision,
+            &written.merged,
+            files.iter().map(|it| (it.id, it.shape.rows())),
+        )?;
+    }
+    let level = match (written.sorted, &written.merged[..]) {
+        (Some(level), _) => level,
+        (None, [rewritten]) => rewritten.record.level,
+        (None, _) => 0,
+    };
+    files.iter_mut().for_each(|file| file.level = level);
+    let unnumbered = Vec::from_iter(files.iter_mut().filter(|file| file.numbers.is_empty()));
+    let rows: u64 = unnumbered.iter().map(|file| file.shape.rows().0).sum();
+    let sql = "UPDATE stored_tables
+               SET changed = $1, appended = coalesce($2, appended), next_row = next_row + $3
+               WHERE id = $4 RETURNING next_row - $3";
+    let appended = written.changes_rows.then_some(revision);
+    let next = db.value::<u64>(sql, &values![revision, appended, rows, table])?;
+    let mut next =
+        next.ok_or_else(|| Error::new(SqlState::SERIALIZATION_FAILURE, "the table is gone"))?;
+    for file in unnumbered {
+        let first = next;
+        next += file.shape.rows().0;
+        file.numbers.push(first..next);
+    }
+    add(db, table, revision, files)
 }
 
 pub(crate) fn mark_dropped(db: &Transaction, revision: u64) -> Result<()> {
@@ -185,36 +299,18 @@ pub(crate) fn mark_dropped(db: &Transaction, revision: u64) -> Result<()> {
     db.execute(sql, &values![revision]).map(drop)
 }
 
-pub(super) fn add(
-    db: &Transaction,
-    table: i64,
-    revision: u64,
-    files: &[WrittenFile],
-) -> Result<()> {
-    let rows =
-        files.iter().enumerate().map(|(ordinal, WrittenFile { file, row_groups, zones, .. })| {
-            let stored =
-                file.stored.as_ref().ok_or_else(|| Error::internal("a file is not stored"))?;
-            let (size, checksum, row_groups) = (file.size, stored.checksum, row_groups.clone());
-            let description = Description { size, checksum, row_groups, zones: zones.clone() };
-            let description = encode(&(description, &stored.row_numbers))?;
-            let holders = encode(&stored.holders.iter().map(|it| it.disk).collect::<Vec<_>>())?;
-            Ok(values![stored.id.to_string(), table, revision, ordinal, holders, description])
-        });
-    let sql = "INSERT INTO stored_files VALUES ($1, $2, $3, $4, $3, NULL, $5, $6)
-               ON CONFLICT (id) DO NOTHING";
-    db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
-}
-
-fn replace(db: &Transaction, revision: u64, files: &[FileId]) -> Result<()> {
-    let replaced = db.execute_each(
-        "UPDATE stored_files SET replaced = $1, changed = $1 WHERE id = $2 AND replaced IS NULL",
-        files.iter().map(|file| values![revision, file.to_string()]),
-    )?;
-    match replaced == files.len() as u64 {
-        true => Ok(()),
-        false => Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the files have been merged")),
+/// Those that are listed already are skipped.
+pub(super) fn add(db: &Transaction, table: i64, revision: u64, files: Vec<NewFile>) -> Result<()> {
+    let sql = "INSERT INTO stored_files (id, table_id, added, ordinal, changed, holders, record)
+               VALUES ($1, $2, $3, $4, $3, $5, $6) ON CONFLICT (id) DO NOTHING";
+    let rows = files.into_iter().enumerate().map(|(ordinal, file)| {
+        let (id, holders) = (file.id.to_string(), encode(&file.holders)?);
+        Ok(values![id, table, revision, ordinal, holders, file.encode_record()?])
+    });
+    for some in &rows.chunks(FILES_AT_ONCE) {
+        db.execute_each(sql, some.collect::<Result<Vec<_>>>()?)?;
     }
+    Ok(())
 }
 
 fn touch(db: &Transaction, tables: impl IntoIterator<Item = i64>, revision: u64) -> Result<()> {

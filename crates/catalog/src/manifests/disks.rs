@@ -7,12 +7,44 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+<<<<<<< main
 use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId, WrittenFile};
 use pivotwell_replication::ReplicaSet;
+||||||| base
+use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId, WrittenFile};
+=======
+use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId};
+use pivotwell_replication::has_leapt;
+use pivotwell_snapshot::WrittenFile;
+>>>>>>> growth
 
+<<<<<<< main
 use super::kept::release;
 use super::{Manifests, REVISION};
 use crate::{Catalog, Transaction, values};
+||||||| base
+use super::REVISION;
+use super::kept::release;
+use crate::{Catalog, Transaction, values};
+=======
+use super::{ManifestStore, REVISION};
+use crate::{Cached, Catalog, Transaction, values};
+
+/// The counter that has the revision at which a row of `disks` last changed.
+pub(crate) const DISKS_CHANGED: &str = "disks changed";
+
+pub type KnownDisks = BTreeMap<DiskId, KnownDisk>;
+
+#[derive(Clone, Debug)]
+pub struct KnownDisk {
+    pub holder: Arc<Holder>,
+    pub retiring: bool,
+    /// The catalog was accepted without it, and it has not joined since.
+    pub is_given_up: bool,
+    /// The revision at which something last happened to it. It is 0 after an upgrade.
+    changed: u64,
+}
+>>>>>>> growth
 
 /// A new disk of a retired worker is retired too.
 const ADD_DISK: &str = "INSERT INTO disks
@@ -34,6 +66,7 @@ pub fn disks_changed() -> Error {
         .with_hint("Nothing has changed. Run the statement again.")
 }
 
+<<<<<<< main
 /// For the transaction that commits `files`, before it adds them. It takes them over from the
 /// `writes`' own manifests. A write that is in no table keeps its manifest, since a query may read it.
 pub(crate) fn check<'a>(
@@ -58,6 +91,50 @@ pub(crate) fn check<'a>(
         }
     }
     release(db, committed)
+||||||| base
+/// For the transaction that commits `files`, before it adds them. It takes them over from the
+/// `writes`' own manifests.
+pub(crate) fn check<'a>(
+    db: &Transaction,
+    writes: &[Checked],
+    files: impl Iterator<Item = &'a WrittenFile>,
+) -> Result<()> {
+    if writes.is_empty() {
+        return Ok(());
+    }
+    let sql = "SELECT id, changed FROM disks WHERE retiring = 0";
+    let changed = db.map(sql, &[], |row| Ok((DiskId(row.get::<i64>(0)? as u64), row.get(1)?)))?;
+    let changed: BTreeMap<_, u64> = changed.into_iter().collect();
+    let checked: BTreeMap<_, _> = writes.iter().map(|it| (it.write, it.revision)).collect();
+    for stored in files.filter_map(|written| written.file.stored.as_ref()) {
+        let since = checked.get(&stored.id.write);
+        let is_steady = |disk| changed.get(disk).is_some_and(|at| Some(at) <= since);
+        if !stored.holders.iter().all(|holder| is_steady(&holder.disk)) {
+            return Err(disks_changed());
+        }
+    }
+    release(db, writes.iter().map(|it| it.write))
+=======
+pub(super) const fn cache() -> Cached<KnownDisks> {
+    Cached::new(DISKS_CHANGED, load)
+}
+
+fn load(db: &Transaction) -> Result<KnownDisks> {
+    let revision = db.counter(REVISION)?;
+    let disks = db.map("SELECT id, name, address, retiring, changed FROM disks", &[], |row| {
+        let (disk, changed) = (DiskId(row.get::<i64>(0)? as u64), row.get(4)?);
+        let holder = Arc::new(Holder { disk, name: row.get(1)?, address: row.get(2)?, zone: None });
+        let is_given_up = changed > 0 && has_leapt(changed, revision);
+        Ok((disk, KnownDisk { holder, retiring: row.get(3)?, is_given_up, changed }))
+    });
+    disks.map(BTreeMap::from_iter)
+}
+
+/// For each transaction that changes `disks`, once it has raised the revision.
+pub(crate) fn note_disks_changed(db: &Transaction) -> Result<()> {
+    let behind = db.counter(REVISION)?.saturating_sub(db.counter(DISKS_CHANGED)?);
+    db.advance(DISKS_CHANGED, behind).map(drop)
+>>>>>>> growth
 }
 
 /// Lists these disks, as changed at `revision`.
@@ -65,10 +142,11 @@ pub(crate) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u6
     db.execute_each(
         &format!("{ADD_DISK} ON CONFLICT (id) DO UPDATE SET changed = $4"),
         disks.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
-    )
-    .map(drop)
+    )?;
+    note_disks_changed(db)
 }
 
+<<<<<<< main
 /// A retirement stays with both the disk and the name.
 fn note_holders(db: &Transaction, seen: &[Arc<Holder>], revision: u64) -> Result<()> {
     let retired = "SELECT DISTINCT name FROM disks WHERE retiring <> 0";
@@ -144,10 +222,56 @@ impl Manifests {
 }
 
 impl Catalog {
+||||||| base
+impl Catalog {
+=======
+impl ManifestStore {
+    /// For the transaction that commits `files`, before it adds them.
+    pub(crate) fn check_disks<'a>(
+        &self,
+        db: &Transaction,
+        writes: &[Checked],
+        files: impl Iterator<Item = &'a WrittenFile>,
+    ) -> Result<()> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let disks = self.disks.within(db)?;
+        let checked: BTreeMap<_, _> = writes.iter().map(|it| (it.write, it.revision)).collect();
+        for stored in files.filter_map(|written| written.file.stored.as_ref()) {
+            let since = checked.get(&stored.id.write);
+            let is_steady = |it: &KnownDisk| !it.retiring && Some(&it.changed) <= since;
+            if !stored.holders.iter().all(|holder| disks.get(&holder.disk).is_some_and(is_steady)) {
+                return Err(disks_changed());
+            }
+        }
+        Ok(())
+    }
+
+>>>>>>> growth
     /// Records who has these disks now, and forgets the `gone` ones.
     pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
         self.revise(|db, revision| {
+<<<<<<< main
             note_holders(db, seen, revision).and_then(|()| forget(db, gone, revision))
+||||||| base
+            db.execute_each(
+                "INSERT INTO disks VALUES ($1, $2, $3, 0, $4)
+                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
+                seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
+            )?;
+            let gone = gone.iter().map(|disk| values![disk.0 as i64]);
+            db.execute_each("DELETE FROM disks WHERE id = $1", gone).map(drop)
+=======
+            db.execute_each(
+                "INSERT INTO disks VALUES ($1, $2, $3, 0, $4)
+                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
+                seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
+            )?;
+            let gone = gone.iter().map(|disk| values![disk.0 as i64]);
+            db.execute_each("DELETE FROM disks WHERE id = $1", gone)?;
+            note_disks_changed(db)
+>>>>>>> growth
         })
     }
 
@@ -162,14 +286,34 @@ impl Catalog {
         self.revise(|db, revision| {
             let sql = "UPDATE disks SET changed = $1 WHERE id = $2 OR name = $3";
             let rows = holders.iter().map(|it| values![revision, it.disk.0 as i64, it.name]);
-            db.execute_each(sql, rows).map(drop)
+            db.execute_each(sql, rows)?;
+            note_disks_changed(db)
         })
     }
+}
 
+<<<<<<< main
     pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<()> {
+||||||| base
+    /// Of every disk that the worker has had. Says whether there is any.
+    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
+=======
+impl Catalog {
+    /// Of every disk that the worker has had. Says whether there is any.
+    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
+>>>>>>> growth
         self.commit_change(|db| {
+<<<<<<< main
             self.0.users.within(db)?.current(by)?.require_admin("retire or resume a worker")?;
             mark_retiring(db, worker, retiring, db.advance(REVISION, 1)?)
+||||||| base
+            let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
+            Ok(db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])? > 0)
+=======
+            let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
+            let changed = db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])?;
+            note_disks_changed(db).map(|()| changed > 0)
+>>>>>>> growth
         })
     }
 }

@@ -4,23 +4,52 @@
 //! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
 //! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
 
+<<<<<<< main
 use std::collections::BTreeSet;
 
 use pivotwell_protocol::{Error, Result, SqlState, TableTarget, WriteId, WrittenFile};
+||||||| base
+use pivotwell_protocol::{Result, TableTarget, WriteId, WrittenFile};
+=======
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use pivotwell_protocol::{FileId, Result, TableTarget, WriteId};
+use pivotwell_snapshot::WrittenFile;
+>>>>>>> growth
 
 use super::changes::add;
+<<<<<<< main
 use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
 use crate::{Catalog, Transaction, late_commits, values};
+||||||| base
+use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
+use crate::{Catalog, Transaction, values};
+=======
+use super::records::{NewFile, decode, encode};
+use super::{Layout, Manifest, ManifestStore, Manifests, REVISION};
+use crate::{Transaction, values};
+>>>>>>> growth
 
+/// Of each table. Whoever has missed more reads all of the table's files again.
+const PURGES_KEPT: u64 = if cfg!(test) { 4 } else { 1024 };
 /// The files of so many of the latest backups are kept.
 const BACKUPS_KEPT: u64 = 2;
 
 impl Manifests {
-    /// The files of `write` that have been [held](Catalog::hold).
-    pub fn held_for(&self, write: WriteId) -> impl Iterator<Item = &Entry> {
-        self.tables.get(&manifest_id(write)).into_iter().flat_map(|it| it.entries())
+    /// The files of `manifest` that were out of their table by `revision`, and are in no kept backup.
+    pub fn spent_files(&self, manifest: &Manifest, revision: u64) -> impl Iterator<Item = FileId> {
+        let replaced = manifest.replaced.iter().take_while(move |(at, _)| *at <= revision);
+        let dropped = manifest.dropped.filter(|at| *at <= revision).map(|at| {
+            let last_kept = backed_up_until(&self.backups, at);
+            manifest.files.added_since(last_kept.map_or(0, |it| it.saturating_add(1)))
+        });
+        let dropped = dropped.into_iter().flatten().filter_map(|entry| entry.stored_id());
+        replaced.map(|(_, id)| *id).chain(dropped)
     }
+}
 
+<<<<<<< main
     /// How many workers have a disk that is meant to hold copies, whether or not they answer.
     pub fn staying_workers(&self) -> usize {
         let staying = self.disks.values().filter(|it| !it.retiring && !it.is_given_up);
@@ -34,6 +63,25 @@ impl Manifests {
                 && !self.backups.iter().any(|it| *it.start() < left && entry.added <= *it.end())
         })
     }
+||||||| base
+    /// Whether `entry` of `manifest` was out of its table by `revision`, and is in no kept backup.
+    pub fn is_spent(&self, manifest: &Manifest, entry: &Entry, revision: u64) -> bool {
+        entry.replaced.or(manifest.dropped).is_some_and(|left| {
+            left <= revision
+                && !self.backups.iter().any(|it| *it.start() < left && entry.added <= *it.end())
+        })
+    }
+=======
+/// Of the files that `left` their table at a revision, the backups name those that were added by this one.
+pub(super) fn backed_up_until(backups: &[RangeInclusive<u64>], left: u64) -> Option<u64> {
+    backups.iter().filter(|it| *it.start() < left).map(|it| *it.end()).max()
+}
+
+/// The files of `table` that have been purged since `revision`, unless `stored_tables.purged` is later.
+pub(crate) fn purged_since(db: &Transaction, table: i64, revision: u64) -> Result<Vec<FileId>> {
+    let sql = "SELECT files FROM purges WHERE table_id = $1 AND revision > $2";
+    Ok(db.map(sql, &values![table, revision], |row| decode::<Vec<FileId>>(row, 0))?.concat())
+>>>>>>> growth
 }
 
 impl Manifest {
@@ -56,42 +104,55 @@ fn manifest_id(write: WriteId) -> i64 {
     (write.epoch.0.wrapping_add(write.number) as i64) | i64::MIN
 }
 
-impl Catalog {
+impl ManifestStore {
     /// Lists more files of writes that are under way. Those that are listed are skipped.
     pub fn hold(&self, writes: &[(TableTarget, Vec<WrittenFile>)]) -> Result<()> {
-        let rules = encode(&Layout::default().rules)?;
+        let layout = Layout::default().encode()?;
         self.revise(|db, revision| {
             let sql =
-                "INSERT INTO stored_tables (id, name, copies, rules, changed, purged, dropped)
+                "INSERT INTO stored_tables (id, name, copies, layout, changed, purged, dropped)
                        VALUES ($1, $2, $3, $4, $5, $5, $5)
                        ON CONFLICT (id) DO UPDATE SET changed = $5";
-            let rows = writes.iter().map(|(TableTarget { write, table, copies }, _)| {
-                values![manifest_id(*write), table, copies, rules, revision]
+            let rows = writes.iter().map(|(TableTarget { write, table, copies, .. }, _)| {
+                values![manifest_id(*write), table, copies, layout, revision]
             });
             db.execute_each(sql, rows)?;
-            writes
-                .iter()
-                .try_for_each(|(it, files)| add(db, manifest_id(it.write), revision, files))
+            writes.iter().try_for_each(|(target, files)| {
+                let files = files.iter().map(NewFile::of).try_collect()?;
+                add(db, manifest_id(target.write), revision, files)
+            })
         })
     }
 
-    /// Forgets the files that were [spent](Manifests::is_spent) by `revision`, and then a dropped
-    /// table that has none left. They are orphans from then on.
-    pub fn purge(&self, table: i64, revision: u64) -> Result<()> {
+    /// Forgets those of `files` that were [spent](Manifests::spent_files) by `revision`, and then a
+    /// dropped table that has none left. They are orphans from then on.
+    pub fn purge(&self, table: i64, revision: u64, files: &[FileId]) -> Result<()> {
         self.revise(|db, now| {
-            let left = "coalesce(replaced, (SELECT dropped FROM stored_tables WHERE id = $1))";
+            // A backup may have begun since the caller looked.
+            let left =
+                "coalesce(replaced, (SELECT dropped FROM stored_tables WHERE id = table_id))";
             let sql = format!(
-                "DELETE FROM stored_files WHERE table_id = $1 AND {left} <= $2 AND NOT EXISTS (
+                "DELETE FROM stored_files WHERE id = $1 AND {left} <= $2 AND NOT EXISTS (
                      SELECT 1 FROM backups
                      WHERE earliest < {left} AND added <= coalesce(latest, added)
                  )"
             );
-            db.execute(&sql, &values![table, revision])?;
-            let sql = "UPDATE stored_tables SET purged = $1, changed = $1 WHERE id = $2";
-            db.execute(sql, &values![now, table])?;
+            let deleted =
+                db.count_each(&sql, files.iter().map(|id| values![id.to_string(), revision]))?;
+            let purged = files.iter().zip(deleted).filter(|(_, rows)| *rows > 0).map(|(id, _)| id);
+            let sql = "INSERT INTO purges VALUES ($1, $2, $3)";
+            db.execute(sql, &values![table, now, encode(&purged.collect_vec())?])?;
+            let sql = "SELECT revision FROM purges WHERE table_id = $1
+                       ORDER BY revision DESC LIMIT 1 OFFSET $2";
+            let forgotten = db.value::<u64>(sql, &values![table, PURGES_KEPT])?;
             let sql = "DELETE FROM stored_tables WHERE id = $1 AND dropped <= $2
                        AND NOT EXISTS (SELECT 1 FROM stored_files WHERE table_id = $1)";
-            db.execute(sql, &values![table, revision]).map(drop)
+            db.execute(sql, &values![table, revision])?;
+            let sql = "UPDATE stored_tables SET changed = $2, purged = coalesce($3, purged)
+                       WHERE id = $1";
+            let is_left = db.execute(sql, &values![table, now, forgotten])? > 0;
+            let sql = "DELETE FROM purges WHERE table_id = $1 AND revision <= $2";
+            db.execute(sql, &values![table, if is_left { forgotten } else { Some(now) }]).map(drop)
         })
     }
 
@@ -101,7 +162,7 @@ impl Catalog {
     }
 }
 
-pub(super) fn release(db: &Transaction, writes: impl IntoIterator<Item = WriteId>) -> Result<()> {
+pub(crate) fn release(db: &Transaction, writes: impl IntoIterator<Item = WriteId>) -> Result<()> {
     let ids = Vec::from_iter(writes.into_iter().map(|write| values![manifest_id(write)]));
     if db.execute_each("DELETE FROM stored_tables WHERE id = $1", &ids)? > 0 {
         db.execute_each("DELETE FROM stored_files WHERE table_id = $1", &ids)?;

@@ -1,13 +1,27 @@
+mod by_changes;
+mod concurrent;
+mod deleting;
+
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
+<<<<<<< main
 use pivotwell_protocol::{
     EpochId, File, Identity, SqlState, Stored, TableTarget, WriteId, WrittenFile,
 };
+||||||| base
+use pivotwell_protocol::{EpochId, File, SqlState, Stored, TableTarget, WriteId, WrittenFile};
+=======
+use itertools::Itertools;
+use pivotwell_protocol::{
+    Bytes, DiskId, EpochId, File, Holder, Rows, SqlState, Stored, TableTarget, WriteId,
+};
+use pivotwell_snapshot::{FileShape, RowGroup, TableSnapshot, WrittenFile};
+>>>>>>> growth
 
 use super::*;
 use crate::testing::on_each_backend;
-use crate::{Commit, Scope, TableDefinition, back_up, restore};
+use crate::{Commit, Scope, TableDefinition, Transaction, back_up, restore};
 
 const EPOCH: EpochId = EpochId(u64::MAX);
 const WRITE: WriteId = WriteId { epoch: EPOCH, number: 7 };
@@ -24,11 +38,19 @@ fn written(parts: &[u64]) -> Vec<WrittenFile> {
             holders: vec![Arc::default()],
             ..Stored::default()
         };
-        let (row_groups, zones, value_bytes) = Default::default();
+        let rows = RowGroup { rows: Rows(10), decoded_size: Bytes(40), ..RowGroup::default() };
         let file = File { stored: Some(stored), ..File::default() };
-        WrittenFile { file, row_groups, zones, value_bytes }
+        WrittenFile { file, shape: FileShape::new([rows], 1), ..WrittenFile::default() }
     });
     files.collect()
+}
+
+/// A compaction of these files, as they are now.
+fn merge_of(catalog: &Catalog, table: &Arc<crate::Table>, files: Vec<FileId>) -> Change {
+    let manifests = catalog.refresh().and_then(|()| catalog.manifests()).unwrap();
+    let entries = files.into_iter().map(|id| manifests.files.get(id).unwrap().entry.clone());
+    let merged = TableSnapshot::inline(entries.collect(), Default::default());
+    Change::Merge { table: table.clone(), merged, sorted: None }
 }
 
 fn checked_now(catalog: &Catalog) -> Checked {
@@ -36,7 +58,7 @@ fn checked_now(catalog: &Catalog) -> Checked {
     Checked { write: WRITE, revision: catalog.manifests().unwrap().revision }
 }
 
-fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
+pub fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
     commit_as(catalog, checked_now(catalog), change, parts)
 }
 
@@ -46,14 +68,20 @@ fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64])
     let shared = files.iter().cloned().map(Arc::new).collect();
     catalog.write(change, shared, Clone::clone, Default::default())?;
     let files = catalog.written().into_keys().map(|table| (table, files.clone())).collect();
+<<<<<<< main
     catalog.commit(&Commit { author: None, writes: vec![checked], term, files })
+||||||| base
+    catalog.commit(&Commit { writes: vec![checked], term, files })
+=======
+    catalog.commit(&Commit { writes: vec![checked], term, files, ..Commit::default() })
+>>>>>>> growth
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.
-fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
+pub fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
     let catalog = Catalog::open(location).unwrap();
     catalog.open_epoch(EPOCH).unwrap();
-    catalog.note_disks(&[Arc::default()], &[]).unwrap();
+    catalog.manifest_store().note_disks(&[Arc::default()], &[]).unwrap();
     let schema = Arc::new(Schema::new(vec![Field::new("x", DataType::Int32, true)]));
     let definition = TableDefinition::stored("t".into(), schema);
     let layout = Layout { copies: 1, rules: vec![ColumnRule::default()], ..Layout::default() };
@@ -68,12 +96,27 @@ fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
 }
 
 /// The files of the one table, and then all that are kept.
-fn parts(catalog: &Catalog) -> [Vec<u64>; 2] {
+pub fn parts(catalog: &Catalog) -> [Vec<u64>; 2] {
     catalog.refresh().unwrap();
     let manifests = catalog.manifests().unwrap();
     let manifest = manifests.tables.values().next().unwrap();
-    let part = |entry: &Entry| entry.id.part;
-    [manifest.files().map(part).collect(), manifest.entries().map(part).collect()]
+    let in_use = manifest.files.iter().filter_map(|entry| entry.stored_id()).collect_vec();
+    let replaced = manifest.replaced.iter().chain(&manifest.backed_up).map(|(_, id)| id);
+    let kept = in_use.iter().chain(replaced).map(|id| id.part).sorted().collect();
+    [in_use.iter().map(|id| id.part).collect(), kept]
+}
+
+/// Asks for all files to be purged, and checks that just those go which memory takes for spent.
+pub fn purge(catalog: &Catalog, table: i64) {
+    let (manifests, store) =
+        (catalog.refresh().and_then(|()| catalog.manifests()).unwrap(), catalog.manifest_store());
+    let all =
+        |of: &Manifests| of.files.groups().flat_map(|it| it.1.files_from(0)).sorted().collect_vec();
+    let spent = manifests.spent_files(&manifests.tables[&table], u64::MAX >> 1).collect_vec();
+    let mut listed = all(&manifests);
+    store.purge(table, u64::MAX >> 1, &listed).unwrap();
+    listed.retain(|id| !spent.contains(id));
+    assert_eq!(all(&catalog.manifests().unwrap()), listed);
 }
 
 #[test]
@@ -81,12 +124,12 @@ fn another_coordinator_sees_each_row_once_whatever_it_has_missed() {
     on_each_backend(|location| {
         let ((catalog, table), other) = (with_table(location), Catalog::open(location).unwrap());
         assert_eq!(parts(&other)[0], [1, 2]);
-        let merge = |merged| Change::Merge { table: table.clone(), merged };
+        let merge = |merged| merge_of(&catalog, &table, merged);
         commit(&catalog, merge(vec![id(1), id(2)]), &[3]).unwrap();
         let twice = commit(&other, merge(vec![id(3), id(2)]), &[4]).unwrap_err();
         assert_eq!(twice.state, SqlState::SERIALIZATION_FAILURE);
         assert_eq!(parts(&catalog), [vec![3], vec![1, 2, 3]]);
-        catalog.purge(table.id, u64::MAX).unwrap();
+        purge(&catalog, table.id);
         commit(&catalog, Change::Append(table), &[5]).unwrap();
         assert_eq!(parts(&other), [[3, 5], [3, 5]]);
     });
@@ -96,16 +139,16 @@ fn another_coordinator_sees_each_row_once_whatever_it_has_missed() {
 fn an_epoch_that_was_given_up_commits_nothing_and_a_stale_list_of_holders_is_ignored() {
     on_each_backend(|location| {
         let (catalog, table) = with_table(location);
-        let holders =
-            || catalog.manifests().unwrap().tables[&table.id].files().next().cloned().unwrap();
+        let holders = || catalog.manifests().unwrap().files.get(id(1)).cloned().unwrap();
         let changed = holders().changed;
         for disk in [7, 8] {
             let holders = vec![DiskId(disk)];
             catalog
+                .manifest_store()
                 .relist(&[Relisting { table: table.id, file: id(1), changed, holders }])
                 .unwrap();
         }
-        assert_eq!(holders().holders, [DiskId(7)]);
+        assert_eq!(holders().holders(), [DiskId(7)]);
 
         catalog.close_silent_epochs(&catalog.signs_of_life().unwrap()).unwrap();
         assert!(!catalog.report_activity(EPOCH, &Default::default()).unwrap());
@@ -124,8 +167,8 @@ fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() 
         back_up(first.to_str().unwrap(), &backup).unwrap();
         commit(&catalog, Change::Append(table.clone()), &[3]).unwrap();
         let merged = vec![id(2), id(3)];
-        commit(&catalog, Change::Merge { table: table.clone(), merged }, &[4]).unwrap();
-        catalog.purge(table.id, u64::MAX).unwrap();
+        commit(&catalog, merge_of(&catalog, &table, merged), &[4]).unwrap();
+        purge(&catalog, table.id);
         assert_eq!(parts(&catalog), [vec![1, 4], vec![1, 2, 4]]);
 
         restore(&backup, location).unwrap();
@@ -161,10 +204,22 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
         let (catalog, table) = with_table(location);
         let successor = Arc::new(Holder { disk: DiskId(9), ..Holder::default() });
         let changes: [&dyn Fn() -> Result<()>; 4] = [
+<<<<<<< main
             &|| catalog.note_changes_of(&[Arc::default()]),
             &|| catalog.note_changes_of(std::slice::from_ref(&successor)),
             &|| catalog.set_retiring("", true, &Identity::trusted("ada")).map(drop),
             &|| catalog.note_disks(&[], &[DiskId::default()]),
+||||||| base
+            &|| catalog.note_changes_of(&[Arc::default()]),
+            &|| catalog.note_changes_of(std::slice::from_ref(&successor)),
+            &|| catalog.set_retiring("", true).map(drop),
+            &|| catalog.note_disks(&[], &[DiskId::default()]),
+=======
+            &|| catalog.manifest_store().note_changes_of(&[Arc::default()]),
+            &|| catalog.manifest_store().note_changes_of(std::slice::from_ref(&successor)),
+            &|| catalog.set_retiring("", true).map(drop),
+            &|| catalog.manifest_store().note_disks(&[], &[DiskId::default()]),
+>>>>>>> growth
         ];
         for change in changes {
             let checked = checked_now(&catalog);
@@ -181,10 +236,18 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
 fn a_commit_takes_its_files_over_from_the_manifest_of_its_write() {
     on_each_backend(|location| {
         let (catalog, table) = with_table(location);
-        let held = || catalog.manifests().unwrap().held_for(WRITE).count();
+        let held = || {
+            let manifests = catalog.manifests().unwrap();
+            manifests.tables.range(..0).map(|(_, it)| it.files.summary().files).sum::<u64>()
+        };
         for parts in [[3, 4], [4, 5]] {
-            let target = TableTarget { write: WRITE, table: "t".into(), copies: 1 };
-            catalog.hold(&[(target, written(&parts))]).unwrap();
+            let target = TableTarget {
+                write: WRITE,
+                table: "t".into(),
+                copies: 1,
+                row_order: Default::default(),
+            };
+            catalog.manifest_store().hold(&[(target, written(&parts))]).unwrap();
         }
         assert_eq!(held(), 3);
         commit(&catalog, Change::Append(table), &[3, 5]).unwrap();
@@ -202,11 +265,11 @@ fn a_dropped_table_is_kept_for_two_backups() {
         catalog.drop_tables(&["t".into()], false).unwrap();
         catalog.note_dropped(EPOCH).unwrap();
         for _ in 0..2 {
-            catalog.purge(table.id, u64::MAX >> 1).unwrap();
+            purge(&catalog, table.id);
             assert_eq!(parts(&catalog)[1], [1, 2]);
             back_up(location, &backup).unwrap();
         }
-        catalog.purge(table.id, u64::MAX >> 1).unwrap();
+        purge(&catalog, table.id);
         assert!(catalog.manifests().unwrap().tables.is_empty());
     });
 }
@@ -225,6 +288,7 @@ fn an_epoch_stays_open_while_its_coordinator_renews_its_lease() {
         assert!(catalog.report_activity(EPOCH, &Default::default()).unwrap());
     });
 }
+<<<<<<< main
 
 #[test]
 fn a_layout_that_names_no_primary_key_takes_its_first_key_without_nulls() {
@@ -248,3 +312,18 @@ fn q141_a_layout_is_read_with_the_names_of_its_keys_or_without() {
     own.key_names = vec![Some("my_key".into())];
     assert_eq!(read_layout(1, &encode(&(&rules, &own)).unwrap()).unwrap().constraints, own);
 }
+||||||| base
+
+#[test]
+fn a_layout_that_names_no_primary_key_takes_its_first_key_without_nulls() {
+    let rules = [false, true].map(|required| ColumnRule { required, default: None }).to_vec();
+    let (keys, lengths) = (vec![vec![0_usize], vec![1]], vec![None::<u32>; 2]);
+    let older = encode(&(&rules, &keys, &lengths, Conversions::default())).unwrap();
+    assert_eq!(read_layout(1, &older).unwrap().constraints.primary, Some(1));
+
+    let constraints = Constraints { keys, lengths, ..Constraints::default() };
+    let newer = encode(&(&rules, &constraints)).unwrap();
+    assert_eq!(read_layout(1, &newer).unwrap().constraints, constraints);
+}
+=======
+>>>>>>> growth

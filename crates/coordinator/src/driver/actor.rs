@@ -6,15 +6,18 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use futures::stream::AbortHandle;
+use parking_lot::MutexGuard;
 use pivotwell_catalog::QueryChange;
 use pivotwell_protocol::{
-    Adaptation, AttemptId, Error, Failure, Order, QueryId, Save, SqlState, Term, WorkerId,
+    Adaptation, AttemptId, Error, Failure, Order, QueryId, Report, Save, SqlState, Term, WorkerId,
 };
+use pivotwell_runtime::meter::thread_time;
 use pivotwell_scheduler::{Action, Event};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::dispatch::{Dispatcher, Outbox, Outgoing};
 use super::running::Delivery;
-use super::{Driver, Owned, TICK, TIME_TO_RECORD};
+use super::{Driver, Owned, TICK};
 use crate::spool::Collected;
 
 /// The slots that these set free stand idle until the last of them has been taken up.
@@ -26,7 +29,7 @@ pub enum Message {
     Event(Event),
     Link {
         worker: WorkerId,
-        orders: UnboundedSender<Order>,
+        outbox: Outbox,
         hang_up: AbortHandle,
     },
     /// The event brings the query to the scheduler.
@@ -52,7 +55,10 @@ pub struct Actor {
     driver: Driver,
     runtime: tokio::runtime::Handle,
     started: Instant,
-    links: HashMap<WorkerId, (UnboundedSender<Order>, AbortHandle)>,
+    links: HashMap<WorkerId, (Outbox, AbortHandle)>,
+    dispatcher: Dispatcher,
+    /// The last step has left slots that it could have filled.
+    has_more_to_place: bool,
     clients: HashMap<QueryId, Client>,
     coordinators: BTreeMap<String, String>,
 }
@@ -71,25 +77,36 @@ impl Actor {
     pub fn new(driver: Driver) -> Self {
         let (runtime, started) = (tokio::runtime::Handle::current(), driver.profile_cache.epoch);
         let (links, clients, coordinators) = Default::default();
-        Self { driver, runtime, started, links, clients, coordinators }
+        let (dispatcher, has_more_to_place) = (Dispatcher::start(), false);
+        Self {
+            driver,
+            runtime,
+            started,
+            links,
+            dispatcher,
+            has_more_to_place,
+            clients,
+            coordinators,
+        }
     }
 
     pub fn run(mut self, messages: &mpsc::Receiver<Message>) {
         let mut next = None;
-        while let Some(message) = next.take().or_else(|| messages.recv().ok()) {
+        while let Some(message) = next.take().or_else(|| self.receive(messages)) {
             match message {
                 Message::Event(report @ Event::Reported { .. }) => {
                     next = self.step_reports(report, messages)
                 }
                 Message::Event(Event::Tick) => self.tick(),
                 Message::Event(event) => self.step(event),
-                Message::Link { worker, orders, hang_up } => {
-                    self.links.insert(worker, (orders, hang_up));
+                Message::Link { worker, outbox, hang_up } => {
+                    self.links.insert(worker, (outbox, hang_up));
                     self.introduce_to(worker);
                 }
                 Message::Coordinators(listed) if listed != self.coordinators => {
                     self.coordinators = listed;
-                    self.links.keys().for_each(|&worker| self.introduce_to(worker));
+                    let workers: Vec<_> = self.links.keys().copied().collect();
+                    workers.into_iter().for_each(|worker| self.introduce_to(worker));
                 }
                 Message::Coordinators(_) => {}
                 Message::Submit { owned, event, deliveries } => {
@@ -112,8 +129,20 @@ impl Actor {
         }
     }
 
-    fn introduce_to(&self, worker: WorkerId) {
-        self.send(worker, Order::Coordinators(self.coordinators.clone()));
+    /// Goes on filling slots for as long as no message waits.
+    fn receive(&mut self, messages: &mpsc::Receiver<Message>) -> Option<Message> {
+        while self.has_more_to_place {
+            match messages.try_recv() {
+                Ok(message) => return Some(message),
+                Err(_) => self.step_all([]),
+            }
+        }
+        messages.recv().ok()
+    }
+
+    fn introduce_to(&mut self, worker: WorkerId) {
+        self.send(worker, Outgoing::Order(Order::Coordinators(self.coordinators.clone())));
+        self.dispatcher.flush();
     }
 
     fn client(&mut self, term: Term) -> Option<&mut Client> {
@@ -142,7 +171,7 @@ impl Actor {
         let saving = self.clients.iter_mut().filter(|(_, client)| client.saving.0 > 0);
         let stuck = saving.filter_map(|(&query, client)| {
             client.saving.1 += 1;
-            (TICK * client.saving.1 > TIME_TO_RECORD).then_some(query)
+            (TICK * client.saving.1 > self.driver.catalog_wait).then_some(query)
         });
         for query in stuck.collect::<Vec<_>>() {
             self.step(Event::Stopped { query, error: self.driver.catalog.away() });
@@ -157,10 +186,13 @@ impl Actor {
         first: Event,
         messages: &mpsc::Receiver<Message>,
     ) -> Option<Message> {
-        let (mut reports, mut other) = (vec![first], None);
-        while other.is_none() && reports.len() < MOST_REPORTS_A_STEP {
+        let (mut load, mut reports, mut other) = (weight(&first), vec![first], None);
+        while other.is_none() && load < MOST_REPORTS_A_STEP {
             match messages.try_recv() {
-                Ok(Message::Event(report @ Event::Reported { .. })) => reports.push(report),
+                Ok(Message::Event(report @ Event::Reported { .. })) => {
+                    load += weight(&report);
+                    reports.push(report);
+                }
                 Ok(message) => other = Some(message),
                 Err(_) => break,
             }
@@ -174,13 +206,20 @@ impl Actor {
     }
 
     fn step_all(&mut self, events: impl IntoIterator<Item = Event>) {
-        let actions = self.driver.scheduler.lock().step_all(self.started.elapsed(), events);
+        let (began, mut scheduler) = (thread_time(), self.driver.scheduler.lock());
+        let actions = scheduler.step_briefly(self.started.elapsed(), events);
+        self.has_more_to_place = scheduler.has_more_to_place();
+        MutexGuard::unlock_fair(scheduler);
         actions.into_iter().for_each(|action| self.carry_out(action));
+        self.dispatcher.flush();
+        self.driver.steps.observe((thread_time() - began).as_secs_f64());
     }
 
     fn carry_out(&mut self, action: Action) {
         match action {
-            Action::Send { worker, order } => self.send(worker, order),
+            Action::Send { worker, order } => self.send(worker, Outgoing::Order(order)),
+            Action::SendScan { worker, task } => self.send(worker, Outgoing::Scan(task)),
+            Action::Free(remains) => drop(self.runtime.spawn_blocking(move || drop(remains))),
             Action::Disconnect { worker } => {
                 tracing::info!(%worker, "a worker left");
                 self.links.remove(&worker).inspect(|(_, hang_up)| hang_up.abort());
@@ -250,18 +289,13 @@ impl Actor {
         }
     }
 
-    fn send(&self, worker: WorkerId, mut order: Order) {
-        if let Order::Run(task) = &mut order {
-            self.driver.file_locations.tell(task);
-            self.driver.tails.attach(&mut task.slice, worker);
-        }
-        if let Order::Pace(pace) = &order {
+    fn send(&mut self, worker: WorkerId, outgoing: Outgoing) {
+        if let Outgoing::Order(Order::Pace(pace)) = &outgoing {
             // The coordinator fetches results from the same workers.
             pivotwell_transport::socket::set_patience(pace.patience);
         }
-        if let Some((orders, _)) = self.links.get(&worker) {
-            // If the stream has ended, the scheduler is about to hear of it.
-            let _ = orders.send(order);
+        if let Some((outbox, _)) = self.links.get(&worker) {
+            self.dispatcher.add(outbox, outgoing);
         }
     }
 
@@ -277,6 +311,9 @@ impl Actor {
         client.saving.0 += 1;
         let save = Save { totals: client.owned.reported(save.totals), ..save };
         let (driver, term) = (self.driver.clone(), client.owned.term);
+        let Some(save) = client.owned.journal.defer(save, &driver.catalog, term) else {
+            return driver.tell_as(term, Event::Saved { query });
+        };
         self.driver.catalog.record(term, QueryChange::Save(save), move |outcome| {
             let stopped = |error| Event::Stopped { query, error };
             driver.tell_as(term, outcome.map_or_else(stopped, |()| Event::Saved { query }));
@@ -290,6 +327,17 @@ impl Actor {
         };
         client.queued = queued;
         self.driver.catalog.record(client.owned.term, QueryChange::Queued(queued), drop);
+    }
+}
+
+/// A heartbeat costs as much as several other reports if it tells of many attempts.
+fn weight(report: &Event) -> usize {
+    const ATTEMPTS_FOR_A_REPORT: usize = 8;
+    match report {
+        Event::Reported { report: Report::Heartbeat(heartbeat), .. } => {
+            1 + heartbeat.running.len() / ATTEMPTS_FOR_A_REPORT
+        }
+        _ => 1,
     }
 }
 

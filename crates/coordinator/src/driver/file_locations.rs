@@ -3,37 +3,48 @@
 //! A task is told of new copies as it is sent, so a long query outlives all the holders that it
 //! began with. Files are deleted under a query only if its coordinator has not reported for long.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, RwLock};
-use pivotwell_protocol::{Error, FileId, Holder, Piece, SqlState, Task};
+use parking_lot::Mutex;
+use pivotwell_planner::query::{Query, TableSnapshot};
+use pivotwell_protocol::{Error, FileId, Holder, Piece, Result, SqlState, Stored, Task};
 use pivotwell_scheduler::Location;
 
 /// Shorter than the silence after which a coordinator is given up.
 const LONG_GAP: Duration = Duration::from_secs(4);
 
-type Disks = Vec<Arc<Holder>>;
-type Locator =
-    Box<dyn Fn(Vec<FileId>) -> BoxFuture<'static, Vec<(FileId, Location)>> + Send + Sync>;
+/// What knows the disks and the manifests.
+pub trait FileDirectory: Send + Sync {
+    /// Asks the disks. A file of which nothing could be learned is left out.
+    fn locate(&self, files: Vec<FileId>) -> BoxFuture<'_, Vec<(FileId, Location)>>;
+
+    /// The disks that may be given new copies now.
+    fn writable(&self) -> Vec<Arc<Holder>>;
+
+    /// The disks that serve a copy of the file, and that it does not name. It must not wait.
+    fn further_holders(&self, file: &Stored) -> Vec<Arc<Holder>>;
+
+    /// Finds and pins the files of a snapshot that a journal names. It may wait for the catalog.
+    fn attach(&self, snapshot: &mut TableSnapshot) -> Result<()>;
+}
 
 #[derive(Default)]
 pub struct FileLocations {
-    /// Asks the disks. It is there before any query has a stored file.
-    pub locator: OnceLock<Locator>,
-    /// The disks that may be given new copies now. It is there before any write.
-    pub writable: OnceLock<Box<dyn Fn() -> Disks + Send + Sync>>,
-    moved: RwLock<HashMap<FileId, Vec<Arc<Holder>>>>,
+    /// It is there before any query has a stored file.
+    pub directory: OnceLock<Box<dyn FileDirectory>>,
     /// From the first to the last of this coordinator's reports since it last left a long gap.
     reported: Mutex<Option<Range<Instant>>>,
 }
 
 impl FileLocations {
-    pub fn replace(&self, moved: HashMap<FileId, Vec<Arc<Holder>>>) {
-        let _earlier = std::mem::replace(&mut *self.moved.write(), moved);
+    /// Gives a query that was read from a journal its files.
+    pub(super) fn attach(&self, query: &mut Query) -> Result<()> {
+        let Some(directory) = self.directory.get() else { return Ok(()) };
+        let mut detached = query.tables.iter_mut().filter(|table| table.files.is_detached());
+        detached.try_for_each(|table| directory.attach(&mut table.files))
     }
 
     pub fn note_report(&self) {
@@ -62,25 +73,29 @@ impl FileLocations {
     }
 
     pub(super) async fn locate(&self, files: Vec<FileId>) -> Vec<(FileId, Location)> {
-        match self.locator.get() {
-            Some(locate) => locate(files).await,
+        match self.directory.get() {
+            Some(directory) => directory.locate(files).await,
             None => Vec::new(),
         }
     }
 
     /// What the task knew comes last, since it may have been found on a disk and not yet be listed.
     pub(super) fn tell(&self, task: &mut Task) {
-        if let Some((disks, writable)) = task.disks.as_mut().zip(self.writable.get()) {
-            *disks = writable();
+        let Some(directory) = self.directory.get() else { return };
+        if let Some(disks) = &mut task.disks {
+            *disks = directory.writable();
         }
-        let moved = self.moved.read();
-        for piece in &mut task.slice.pieces {
-            if let Piece::Rows(rows) = piece
-                && let Some(holders) = rows.file.stored.as_ref().and_then(|it| moved.get(&it.id))
+        let scanned = task.slice.pieces.iter_mut().filter_map(|piece| match piece {
+            Piece::Rows(rows) => Some(rows),
+            Piece::Blocks(_) => None,
+        });
+        let joined = task.build_files.iter_mut().flat_map(|it| &mut it.pieces).map(|it| &mut it.1);
+        for rows in scanned.chain(joined) {
+            if let Some(further) = rows.file.stored.as_ref().map(|it| directory.further_holders(it))
+                && !further.is_empty()
                 && let Some(stored) = &mut Arc::make_mut(&mut rows.file).stored
             {
-                stored.holders.retain(|known| holders.iter().all(|it| it.disk != known.disk));
-                stored.holders.splice(..0, holders.iter().cloned());
+                stored.holders.splice(..0, further);
             }
         }
     }

@@ -1,7 +1,13 @@
 //! What a query began with: part 0 of its journal.
 //!
 //! A new owner plans from this and never from the SQL, so the files, the statistics and `now()` are
+<<<<<<< main
 //! the ones that the first owner pinned. All but the version is compressed, since lists of files are long.
+||||||| base
+//! the ones that the first owner pinned.
+=======
+//! the ones that the first owner pinned. Of a stored table it has only the revision.
+>>>>>>> growth
 
 use std::collections::HashSet;
 use std::io::BufWriter;
@@ -11,13 +17,24 @@ use arrow::datatypes::{Schema, SchemaRef};
 use arrow::ipc::convert::{IpcSchemaEncoder, fb_to_schema};
 use arrow::ipc::root_as_schema;
 use arrow::ipc::writer::DictionaryTracker;
+use pivotwell_catalog::Catalog;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
+<<<<<<< main
 use pivotwell_protocol::{Error, FileId, Result, Settings, SqlState};
+||||||| base
+use pivotwell_protocol::{Error, Result, Settings, SqlState};
+=======
+use pivotwell_protocol::{Error, QueryId, Result, Settings, SqlState};
+use pivotwell_snapshot::SnapshotName;
+>>>>>>> growth
 use pivotwell_transport::control;
 use serde::{Deserialize, Serialize};
 
-use super::ordering::{Ordering, allowance};
+use super::ordering::Ordering;
+
+/// A list of external files with more is saved apart, once for all the queries that find the same.
+const MOST_INLINE_ROW_GROUPS: u64 = 512;
 
 #[derive(Serialize, Deserialize)]
 pub struct Origin {
@@ -29,6 +46,18 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// Has the catalog keep its large listings, so that it can be encoded without them.
+    pub fn save_listings(&mut self, query: QueryId, catalog: &Catalog) -> Result<()> {
+        for snapshot in self.query.tables.iter_mut().map(|table| &mut table.files) {
+            let is_large = snapshot.files().summary().row_groups > MOST_INLINE_ROW_GROUPS;
+            if is_large && *snapshot.name() == SnapshotName::Inline {
+                catalog.keep_listing(query, snapshot.files())?;
+                snapshot.name_by_digest();
+            }
+        }
+        Ok(())
+    }
+
     pub fn encode(&self, schema: &Schema) -> Result<bytes::Bytes> {
         let mut dictionaries = DictionaryTracker::new(false);
         let mut encoder = IpcSchemaEncoder::new().with_dictionary_tracker(&mut dictionaries);
@@ -61,7 +90,7 @@ impl Origin {
     /// Plan version 1, and the program.
     pub fn plan(self, ordering: &Ordering) -> Result<(Planner, bytes::Bytes)> {
         let Self { query, settings, capacity, program, .. } = self;
-        Ok((ordering.run(allowance(&query), || Planner::new(query, settings, capacity))?, program))
+        Ok((ordering.run(|| Planner::new(query, settings, capacity))?, program))
     }
 }
 

@@ -2,8 +2,11 @@
 //!
 //! A query's end costs it one insertion here. Drawing and saving happen later, for many at once,
 //! so a coordinator that is killed loses the profiles of its last moment, and nothing else.
+//!
+//! Drawing a lookup costs more than running it. So only so many routine profiles are saved a second.
+//! In a rush the latest wait here, and those that the history would have pruned are never drawn.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,13 +24,24 @@ use super::Driver;
 
 /// While this many wait for the catalog, further queries leave no profile.
 const MAX_UNSAVED: usize = 4096;
+/// Of the queries that are not notable, so many wait, and so many are saved in one round.
+const MAX_UNSAVED_ROUTINE: usize = 2000;
+const ROUTINE_A_ROUND: usize = 16;
 /// A query that has taken this long, or met a fault, is one that somebody may ask about.
 const NOTABLE: Duration = Duration::from_secs(1);
 
 pub struct ProfileCache {
     /// The moment from which the scheduler is told the time.
     pub epoch: Instant,
-    unsaved: Mutex<BTreeMap<QueryId, Arc<Ended>>>,
+    unsaved: Mutex<Unsaved>,
+}
+
+#[derive(Default)]
+struct Unsaved {
+    all: BTreeMap<QueryId, Arc<Ended>>,
+    /// Those that are not being saved just now, in the order in which they ended.
+    notable: Vec<QueryId>,
+    routine: VecDeque<QueryId>,
 }
 
 pub struct Ended {
@@ -72,8 +86,19 @@ impl ProfileCache {
     ) -> Arc<Ended> {
         let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed(), epoch });
         let mut unsaved = self.unsaved.lock();
-        if unsaved.len() < MAX_UNSAVED {
-            unsaved.insert(query, ended.clone());
+        let is_notable = ended.trace.age(ended.at) >= NOTABLE || ended.trace.has_faults();
+        if !is_notable {
+            unsaved.routine.push_back(query);
+        } else if unsaved.notable.len() < MAX_UNSAVED {
+            unsaved.notable.push(query);
+        } else {
+            return ended;
+        }
+        unsaved.all.insert(query, ended.clone());
+        if unsaved.routine.len() > MAX_UNSAVED_ROUTINE
+            && let Some(oldest) = unsaved.routine.pop_front()
+        {
+            unsaved.all.remove(&oldest);
         }
         ended
     }
@@ -103,14 +128,20 @@ impl Driver {
     pub fn profiled(&self, ids: Range<u64>, limit: usize) -> Result<Vec<QueryId>> {
         // They are listed in the order in which a profile moves, so none is missed on its way.
         let mut all = BTreeSet::from_iter(self.scheduler.lock().older_than(Duration::ZERO));
-        all.extend(self.profile_cache.unsaved.lock().keys());
+        all.extend(self.profile_cache.unsaved.lock().all.keys());
         all.extend(self.catalog.profiled(ids.clone(), limit)?);
         Ok(all.into_iter().filter(|query| ids.contains(&query.0)).take(limit).collect())
     }
 
-    /// Saves the profiles of the queries that have ended, and if `running_too`, of the long ones.
-    pub fn save_profiles(&self, running_too: bool) -> Result<()> {
-        let ended: Vec<_> = self.profile_cache.unsaved.lock().keys().copied().collect();
+    /// Saves profiles of queries that have ended, and if `running_too`, of the long ones. The last
+    /// round before the coordinator stops leaves none unsaved.
+    pub fn save_profiles(&self, running_too: bool, is_last: bool) -> Result<()> {
+        let mut unsaved = self.profile_cache.unsaved.lock();
+        let mut ended = std::mem::take(&mut unsaved.notable);
+        let left = if is_last { 0 } else { unsaved.routine.len().saturating_sub(ROUTINE_A_ROUND) };
+        // The latest go first, since those are the ones that another coordinator is asked about.
+        ended.extend(unsaved.routine.drain(left..));
+        drop(unsaved);
         let running =
             if running_too { self.scheduler.lock().older_than(NOTABLE) } else { Vec::new() };
         let drawn = ended.iter().chain(&running).filter_map(|&query| self.draw(query).transpose());
@@ -124,16 +155,24 @@ impl Driver {
             if profiles.is_empty() { Ok(()) } else { self.catalog.save_profiles(&profiles) }
         });
         for query in ended {
-            let removed = self.profile_cache.unsaved.lock().remove(&query);
+            let removed = self.profile_cache.unsaved.lock().all.remove(&query);
             // A large plan is slow to free, so it is not freed under the lock.
             drop(removed);
         }
         saved
     }
 
+<<<<<<< main
     /// With a running query's totals of the same moment.
     fn draw(&self, query: QueryId) -> Result<Option<(SavedProfile, Option<Totals>)>> {
         let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
+||||||| base
+    fn draw(&self, query: QueryId) -> Result<Option<SavedProfile>> {
+        let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
+=======
+    fn draw(&self, query: QueryId) -> Result<Option<SavedProfile>> {
+        let ended = self.profile_cache.unsaved.lock().all.get(&query).cloned();
+>>>>>>> growth
         let drawing = std::panic::AssertUnwindSafe(|| match ended {
             Some(ended) => {
                 Some((ended.trace.profile(&ended.planner, ended.at)?, ended.at, ended.epoch, None))

@@ -14,6 +14,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
+use pivotwell_catalog::PATIENCE;
 use pivotwell_exchange::retyped;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{Bookmark, Checkpoint, Error, Result, Rows, Term, Totals};
@@ -92,6 +93,25 @@ impl Receipts {
         self.owned.recoverable && !is_own
     }
 
+    /// The checkpoint that a client has with the first `rows` rows.
+    pub fn checkpoint_at(&self, rows: u64) -> Checkpoint {
+        let own = (rows > self.from.rows.0).then(|| self.page_after(rows - 1)).flatten();
+        own.map(|(_, checkpoint)| checkpoint).or(self.from.checkpoint).unwrap_or_default()
+    }
+
+    /// Waits until the catalog has the journal so far. If that fails, the next coordinator notices by
+    /// the client's checkpoint.
+    pub async fn await_journal(&self) {
+        if let Some(written) = self.owned.journal.write(&self.driver.catalog, self.owned.term) {
+            crate::clock::timeout(PATIENCE, written.cancelled()).await;
+        }
+    }
+
+    /// Ends this term, and not the query.
+    pub fn hand_over(&self) {
+        self.driver.stop(&self.owned, Error::taken_over());
+    }
+
     pub fn confirm(&self, rows: Rows) {
         let term = self.owned.term;
         self.driver.tell_as(term, Event::Consumed { query: term.query, rows });
@@ -109,7 +129,7 @@ impl Receipts {
     }
 }
 
-/// Dropping it cancels the query.
+/// Dropping it cancels the query, unless that has been stopped for another reason.
 pub struct RunningQuery {
     driver: Driver,
     owned: Arc<Owned>,
@@ -166,6 +186,11 @@ impl RunningQuery {
 
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
+    }
+
+    /// Whether it begins as one task.
+    pub fn is_lookup(&self) -> bool {
+        self.first.would_look_up()
     }
 
     /// From now on the columns come in these types. Flat ones cost nothing.
@@ -279,7 +304,14 @@ impl Stream for RunningQuery {
 impl Drop for RunningQuery {
     fn drop(&mut self) {
         if self.last.is_none() {
+<<<<<<< main
             // This may overtake the report of a takeover, after which workers must keep the outputs.
+||||||| base
+            let (term, error) = (self.owned.term, Error::cancelled());
+=======
+            // This report can overtake that of whoever stopped the query, so it gives the same reason.
+            // After a takeover, a cancellation would make the workers drop what the next owner needs.
+>>>>>>> growth
             let error = self.owned.stopped.get().cloned().unwrap_or_else(Error::cancelled);
             let term = self.owned.term;
             self.driver.tell_as(term, Event::Stopped { query: term.query, error });

@@ -14,6 +14,7 @@ use pivotwell_protocol::{Bytes, Error, QueryId, Result, Rows, Term, Totals};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use super::deferred::DeferredJournal;
 use crate::spool::Account;
 
 pub struct Owned {
@@ -34,9 +35,18 @@ pub struct Owned {
     pub hides_rows: AtomicBool,
     /// It can be taken over.
     pub recoverable: bool,
+<<<<<<< main
     /// Its client would lose its answer or its transaction if it were sent to another coordinator.
     pub is_tied: AtomicBool,
     pub stopped: StopReason,
+||||||| base
+    /// Why it was stopped from outside its session. Its reader gets no more rows.
+    pub stopped: OnceLock<Error>,
+=======
+    pub journal: DeferredJournal,
+    /// Why it was stopped from outside its session. Its reader gets no more rows.
+    pub stopped: OnceLock<Error>,
+>>>>>>> growth
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
     pub cancelled: CancellationToken,
 }
@@ -116,7 +126,12 @@ impl Terms {
             rows_written: Mutex::default(),
             hides_rows: AtomicBool::new(false),
             recoverable,
+<<<<<<< main
             is_tied: AtomicBool::new(term == Term::first(term.query)),
+||||||| base
+=======
+            journal: DeferredJournal::default(),
+>>>>>>> growth
             stopped,
             cancelled,
         });

@@ -129,23 +129,23 @@ pub fn column_types(schema: &Schema) -> Vec<Type> {
 }
 
 /// What a client is told of each column: its name, its type and that type's modifier.
-#[derive(Clone, PartialEq)]
-pub struct Columns(Vec<(String, Type, i32)>);
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Columns(Vec<(String, u32, i32)>);
 
 impl Columns {
     pub fn of(schema: &Schema) -> Self {
         let columns = schema.fields().iter().map(|field| {
             let (postgres, modifier) = as_read(field);
-            (field.name().clone(), postgres, modifier)
+            (field.name().clone(), postgres.oid(), modifier)
         });
         Self(columns.collect())
     }
 
     /// Whether they are true of rows of `schema`. No modifier is true of any value.
     pub fn describe(&self, schema: &Schema) -> bool {
-        let is_true = |((name, postgres, modifier), field): (&(String, Type, i32), &FieldRef)| {
+        let is_true = |((name, postgres, modifier), field): (&(String, u32, i32), &FieldRef)| {
             let (own, shown) = as_read(field);
-            (name, postgres) == (field.name(), &own)
+            (name, postgres) == (field.name(), &own.oid())
                 && [-1, shown, type_modifier(field.data_type())].contains(modifier)
         };
         self.0.len() == schema.fields().len() && self.0.iter().zip(schema.fields()).all(is_true)
@@ -184,9 +184,16 @@ pub fn inferred_type(parameter: &Parameter) -> Type {
     match (parameter.data_type.as_ref().map_or(Type::TEXT, postgres_type), parameter.text_type) {
         (Type::TEXT, Some(BaseType::Char)) => Type::BPCHAR,
         (Type::TEXT, Some(BaseType::Varchar)) => Type::VARCHAR,
+<<<<<<< main
         (Type::TEXT, Some(BaseType::Name)) => Type::NAME,
         (Type::TEXT, Some(BaseType::Byte)) => Type::CHAR,
         (Type::TEXT_ARRAY, Some(BaseType::Varchar)) => Type::VARCHAR_ARRAY,
+||||||| base
+=======
+        (Type::TEXT_ARRAY, Some(BaseType::Varchar)) => Type::VARCHAR_ARRAY,
+        (Type::TEXT, Some(BaseType::Name)) => Type::NAME,
+        (Type::TEXT, Some(BaseType::Byte)) => Type::CHAR,
+>>>>>>> growth
         (Type::TEXT_ARRAY, Some(BaseType::Name)) => Type::NAME_ARRAY,
         (Type::TEXT_ARRAY, Some(BaseType::Char)) => Type::BPCHAR_ARRAY,
         (other, _) => other,

@@ -3,6 +3,8 @@
 //! An answer ends once, with its last row or with an error, and its row in the history is complete
 //! before anyone is told which, but not before its last row has been sent. After an error it repeats that error, and never looks complete.
 
+mod saved;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -10,9 +12,11 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use pivotwell_protocol::{Bytes, Error, QueryId, Result, SqlState, Totals};
+use pivotwell_protocol::{Bytes, Error, QueryId, Result, Rows, SqlState, Totals};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+pub use self::saved::{Position, RestoredReaders, SavedAnswer};
 use super::history::{Record, abandoned};
 use super::planning::LateRecord;
 use super::transaction::Origin;
@@ -33,7 +37,7 @@ pub struct Answer {
     interrupt: Interrupt,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Verb {
     Select,
     /// Some rows of a cursor's answer, which goes on after them.
@@ -44,8 +48,14 @@ pub(super) enum Verb {
     Refetch {
         is_done: bool,
     },
-    Other(&'static str),
+    /// Of a statement with `RETURNING`.
+    Change(pivotwell_sql::tables::Verb),
+    #[serde(skip)]
+    Other(Tag),
 }
+
+/// An alias, so that serde does not try to borrow it.
+type Tag = &'static str;
 
 impl Verb {
     fn reads_cursor(self) -> bool {
@@ -59,6 +69,14 @@ pub(super) enum Source {
 }
 
 struct Reader {
+    /// Tells it from the others of a saved session.
+    id: u64,
+    /// How many rows of its source have been taken, also at earlier coordinators.
+    taken: u64,
+    /// Set once it has been saved.
+    receipts: Option<Receipts>,
+    /// A cursor stands on a row that only an earlier coordinator had.
+    has_lost_current: bool,
     /// The row that a cursor stands on.
     current: Option<RecordBatch>,
     /// How many `FETCH`es a cursor has had.
@@ -88,15 +106,7 @@ impl Answer {
         interrupt: Interrupt,
     ) -> Self {
         let query = record.as_ref().map(|record| record.id);
-        let reader = Reader {
-            current: None,
-            turns: 0,
-            owed: 0,
-            held: VecDeque::new(),
-            is_drained: false,
-            charge: None,
-            state: State::Open { source, record },
-        };
+        let reader = Reader::new(State::Open { source, record });
         Self {
             schema,
             verb,
@@ -145,6 +155,7 @@ impl Answer {
         let mut reader = self.reader.lock().await;
         while let owed @ 1.. = reader.owed {
             let batch = reader.next(owed, &self.interrupt).await?;
+            reader.confirm_taken();
             reader.owed = batch.as_ref().map_or(0, |it| owed - it.num_rows() as u64);
             reader.current = batch.map(|it| it.slice(it.num_rows() - 1, 1));
         }
@@ -166,12 +177,21 @@ impl Answer {
 
     /// Computes all of its rows now, so that no error of its query comes later. They wait in the
     /// `spool`, and may take so much `room`. No other coordinator can go on with the new answer.
+<<<<<<< main
     pub(super) async fn computed<Checking: Future<Output = Result<()>>>(
         mut self,
         spool: Spool,
         room: Bytes,
         check: impl Fn(RecordBatch) -> Checking,
     ) -> Result<Self> {
+||||||| base
+    pub(super) async fn computed(mut self, spool: Spool, room: Bytes) -> Result<Self> {
+=======
+    pub(super) async fn computed(mut self, spool: Spool, room: Bytes) -> Result<Self> {
+        if matches!(self.verb, Verb::Change(_)) {
+            return Ok(self);
+        }
+>>>>>>> growth
         let mut whole = WholeAnswer::new(spool);
         let computing = async {
             while let Some(batch) = self.next(u64::MAX).await? {
@@ -201,7 +221,9 @@ impl Answer {
     pub(super) async fn has_a_row(&mut self) -> Result<bool> {
         self.query = None;
         let Some(first) = self.next(u64::MAX).await? else { return Ok(false) };
-        self.reader.lock().await.held.push_front(first);
+        let mut reader = self.reader.lock().await;
+        reader.taken -= first.num_rows() as u64;
+        reader.held.push_front(first);
         Ok(true)
     }
 
@@ -252,6 +274,7 @@ impl Answer {
         match self.verb {
             Verb::Select => format!("SELECT {rows}"),
             Verb::Fetch { .. } | Verb::Refetch { .. } => format!("FETCH {rows}"),
+            Verb::Change(verb) => format!("{} {rows}", verb.tag()),
             Verb::Other(tag) => tag.into(),
         }
     }
@@ -259,6 +282,9 @@ impl Answer {
     /// From one row to `most`. `None` at the end, or if `most` is 0.
     pub async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
         let batch = self.next_ahead(most).await?;
+        if self.verb.reads_cursor() {
+            self.reader.lock().await.confirm_taken();
+        }
         if batch.is_none() {
             self.all_sent().await?;
         }
@@ -271,7 +297,7 @@ impl Answer {
         if !reader.is_drained {
             return Ok(());
         }
-        reader.end(Ok(())).await;
+        reader.end(Ok(()), &self.interrupt).await;
         let State::Ended(Err(error)) = &reader.state else { return Ok(()) };
         self.origin.as_ref().inspect(|origin| origin.fail());
         Err(error.clone())
@@ -288,6 +314,11 @@ impl Answer {
                 return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
             }
             Verb::Fetch { remaining } => *remaining,
+            Verb::Refetch { is_done: false } if reader.has_lost_current && most > 0 => {
+                return Err(saved::lost_answer(
+                    "The cursor's current row cannot be fetched again.",
+                ));
+            }
             Verb::Refetch { is_done } => {
                 let is_due = most > 0 && !std::mem::replace(is_done, true);
                 return Ok(reader.current.clone().filter(|_| is_due));
@@ -316,7 +347,7 @@ impl Answer {
 
     /// Stops the query, because its rows could not be delivered.
     pub async fn fail(&mut self, error: &Error) {
-        self.reader.lock().await.end(Err(error.clone())).await;
+        self.reader.lock().await.end(Err(error.clone()), &self.interrupt).await;
     }
 
     /// Stops the query, if its client has not taken all rows.
@@ -329,23 +360,45 @@ impl Answer {
             let all_taken = reader.held.is_empty()
                 && !reader.is_drained
                 && matches!(source.next().now_or_never(), Some(Ok(None)));
-            reader.end(if all_taken { Ok(()) } else { Err(abandoned()) }).await;
+            reader.end(if all_taken { Ok(()) } else { Err(abandoned()) }, &self.interrupt).await;
         }
     }
 }
 
 impl Reader {
+    fn new(state: State) -> Self {
+        Self {
+            id: rand::random(),
+            taken: 0,
+            receipts: None,
+            has_lost_current: false,
+            current: None,
+            turns: 0,
+            owed: 0,
+            held: VecDeque::new(),
+            is_drained: false,
+            charge: None,
+            state,
+        }
+    }
+
+    /// For rows that are skipped, which no gateway will confirm.
+    fn confirm_taken(&self) {
+        self.receipts.as_ref().inspect(|it| it.confirm(Rows(self.taken)));
+    }
+
     async fn next(&mut self, most: u64, interrupt: &Interrupt) -> Result<Option<RecordBatch>> {
         if most == 0 {
             return Ok(None);
         }
-        self.current = None;
+        (self.current, self.has_lost_current) = (None, false);
         loop {
             if let Some(batch) = self.held.pop_front() {
                 let (rows, taken) = (batch.num_rows(), most.min(batch.num_rows() as u64) as usize);
                 if taken < rows {
                     self.held.push_front(batch.slice(taken, rows - taken));
                 }
+                self.taken += taken as u64;
                 return Ok(Some(batch.slice(0, taken)));
             }
             let source = match &mut self.state {
@@ -356,12 +409,12 @@ impl Reader {
             match interrupt.guard(source.next()).await {
                 Ok(Some(batch)) => self.held.extend(Some(batch).filter(|it| it.num_rows() > 0)),
                 Ok(None) => self.is_drained = true,
-                Err(error) => self.end(Err(error)).await,
+                Err(error) => self.end(Err(error), interrupt).await,
             }
         }
     }
 
-    async fn end(&mut self, outcome: Result<()>) {
+    async fn end(&mut self, outcome: Result<()>, interrupt: &Interrupt) {
         if matches!(self.state, State::Ended(_)) {
             return;
         }
@@ -372,7 +425,8 @@ impl Reader {
         {
             // Should the caller stop waiting, the answer must not look complete.
             self.state = State::Ended(outcome.clone().and(Err(abandoned())));
-            let recorded = record.end_answer(source.stop(), outcome.as_ref().err()).await;
+            let recorded =
+                record.end_answer(source.stop(), outcome.as_ref().err(), Some(interrupt)).await;
             self.state = State::Ended(outcome.and(recorded));
         }
     }

@@ -1,15 +1,16 @@
 //! For protocols whose clients read several answers at once, and watch a statement from outside.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use datafusion::logical_expr::TableType;
 use parking_lot::Mutex;
-use pivotwell_catalog::Layout;
-use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
-use pivotwell_protocol::{Adaptation, Error, Identity, QueryId, Result};
+use pivotwell_catalog::{Layout, RelationKind};
+use pivotwell_dialect::to_error;
+use pivotwell_formats::scan::Rules;
+use pivotwell_protocol::{Adaptation, Identity, QueryId, Result};
+use pivotwell_sql::system::SYSTEM;
 use pivotwell_sql::tables::Tables;
 
 use super::variables::Variables;
@@ -18,6 +19,12 @@ use super::{Answer, Engine, Interrupt, Session, planning};
 /// The last query that a statement has sent to the cluster. Clones share it.
 #[derive(Clone, Default)]
 pub struct LatestQuery(Arc<Mutex<Option<QueryId>>>);
+
+/// What one user may see of the catalog.
+pub struct Listing {
+    pub schemas: Vec<String>,
+    pub relations: Vec<Relation>,
+}
 
 /// A table or a view.
 pub struct Relation {
@@ -93,6 +100,10 @@ impl Session {
         self.is_stateless = is_stateless;
     }
 
+    pub fn allows_jdbc_conversions(&self) -> bool {
+        self.variables.allows_jdbc_conversions()
+    }
+
     pub fn allows_jdbc_writes(&self) -> bool {
         self.variables.allows_jdbc_writes()
     }
@@ -119,27 +130,49 @@ impl Engine {
         self.threads.run(reading).await
     }
 
-    /// Those that `reader` may read.
-    pub async fn relations(
-        self: &Arc<Self>,
-        tables: &Tables,
-        reader: &Identity,
-    ) -> Result<Vec<Relation>> {
+    pub async fn listing(self: &Arc<Self>, tables: &Tables, reader: &Identity) -> Result<Listing> {
         let proof = self.storage.await_proof().await?;
         let (tables, reader) = (tables.clone(), self.logins.current(reader).await?);
         let views = planning::describe_views(self, &tables, &reader).await?;
         let listing = async move {
             tables.catalog().refresh()?;
-            let database = tables.catalog_list().catalog(CATALOG);
-            let database = database.ok_or_else(|| Error::internal("there is no database"))?;
-            let (mut relations, users) = (Vec::new(), tables.catalog().users()?);
-            for schema in database.schema_names() {
-                let Some(provider) = database.schema(&schema) else { continue };
-                let names = provider.table_names().into_iter();
-                for name in names.filter(|name| schema != SCHEMA || users.may_read(&reader, name)) {
-                    let Some(table) = provider.table(&name).await.map_err(to_error)? else {
+            let (catalog, views, mut relations) =
+                (tables.catalog(), HashMap::<_, _>::from_iter(views), Vec::new());
+            let directory = catalog.directory()?;
+            let who = directory.principal(&reader.into())?;
+            for relation in directory.visible(&who) {
+                let full = directory.name_of(relation);
+                let table =
+                    catalog.table(&full.to_string()).filter(|it| directory.entry_of(it).is_some());
+                let (columns, layout, is_view) = match (&relation.kind, table) {
+                    (RelationKind::View(links), _)
+                        if let Some(columns) = views.get(&links.body) =>
+                    {
+                        (columns.0.clone(), None, true)
+                    }
+                    (_, Some(table)) => {
+                        (Rules::left_out(&table.definition.schema), catalog.layout(&table)?, false)
+                    }
+                    _ => continue,
+                };
+                let primary_key = layout.and_then(|Layout { constraints, .. }| {
+                    constraints.keys.get(constraints.primary? as usize).cloned()
+                });
+                let (schema, name, primary_key) =
+                    (full.schema, full.name, primary_key.unwrap_or_default());
+                relations.push(Relation { schema, name, is_view, columns, primary_key });
+            }
+            let schemas = directory
+                .visible_schemas(&who)
+                .map(|it| it.name.clone())
+                .chain([SYSTEM.into()])
+                .collect();
+            if let Some(system) = tables.schema_named(SYSTEM) {
+                for name in system.table_names() {
+                    let Some(table) = system.table(&name).await.map_err(to_error)? else {
                         continue;
                     };
+<<<<<<< main
                     let (is_view, columns) =
                         (table.table_type() == TableType::View, table.schema());
                     let stored = tables.catalog().table(&name).filter(|_| schema == SCHEMA);
@@ -165,17 +198,34 @@ impl Engine {
             }
             for (name, SentSchema(columns)) in views {
                 if users.may_read(&reader, &name) {
+||||||| base
+                    let (is_view, columns) =
+                        (table.table_type() == TableType::View, table.schema());
+                    let stored = tables.catalog().table(&name).filter(|_| schema == SCHEMA);
+                    let layout = stored.map(|it| tables.catalog().layout(&it)).transpose()?;
+                    let primary_key =
+                        layout.flatten().and_then(|Layout { constraints, .. }| {
+                            constraints.keys.get(constraints.primary? as usize).cloned()
+                        });
+                    let (schema, primary_key) = (schema.clone(), primary_key.unwrap_or_default());
+                    relations.push(Relation { schema, name, is_view, columns, primary_key });
+                }
+            }
+            for (name, SentSchema(columns)) in views {
+                if users.may_read(&reader, &name) {
+=======
+>>>>>>> growth
                     relations.push(Relation {
-                        schema: SCHEMA.into(),
+                        schema: SYSTEM.into(),
                         name,
                         is_view: true,
-                        columns,
+                        columns: table.schema(),
                         primary_key: Vec::new(),
                         key_name: None,
                     });
                 }
             }
-            Ok(relations)
+            Ok(Listing { schemas, relations })
         };
         let relations = self.threads.run(listing).await;
         self.storage.check_proof(proof).await.and(relations)

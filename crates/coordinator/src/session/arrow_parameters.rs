@@ -33,6 +33,10 @@ pub fn parameters_in(batches: &[RecordBatch]) -> Result<Vec<Vec<Parameter>>> {
     Ok(rows)
 }
 
+pub(super) fn value_at(column: &ArrayRef, row: usize) -> Result<Value> {
+    value(&column.slice(row, 1), &mut Room(MAX_BYTES))
+}
+
 fn declared(data_type: &DataType) -> Option<DataType> {
     match data_type {
         DataType::Null => None,

@@ -5,28 +5,51 @@ use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::folded;
+<<<<<<< main
 use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
 use pivotwell_sql::tables::{Options, extension};
+||||||| base
+use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
+use pivotwell_sql::tables::Options;
+=======
+use pivotwell_formats::csv::has_single_bytes;
+use pivotwell_protocol::{Csv, Error, File, Format, Result, SqlState};
+use pivotwell_sql::tables::{ForcedColumns, Options};
+>>>>>>> growth
 use serde::{Deserialize, Serialize};
 
 use super::Statement;
-use super::copy_out::{check_distinct, source};
+use super::copy_out::{check_distinct, columns, source};
 use super::script::Piece;
 use super::statement::Command;
 use super::utility::syntax;
 
 const DATA_EXTENSIONS: [&str; 7] = ["csv", "tsv", "txt", "tbl", "parquet", "parq", "pq"];
 
-/// `COPY table FROM 'location'`.
+/// `COPY table FROM`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     #[serde(with = "super::jobs::object_name")]
     pub table: ObjectName,
     pub columns: Vec<String>,
-    /// The columns in which the NULL text is NULL even if it is quoted.
-    pub force_null: Vec<String>,
-    pub location: String,
+    pub forced: ForcedColumns,
+    pub source: LoadSource,
     pub format: Format,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LoadSource {
+    /// A file or a folder that the servers see.
+    Location(String),
+    /// `STDIN`. Binary rows are loaded as the text format.
+    Client { is_binary: bool },
+    /// Some of what such a client has sent, for the table with this id. See [`super::upload`].
+    Round {
+        table: i64,
+        /// Planning does not read them, so they stay with the coordinator.
+        #[serde(skip)]
+        files: Vec<File>,
+    },
 }
 
 /// `COPY … TO 'location'`.
@@ -67,11 +90,17 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
     if let Some(to) = to {
         let query = source(parser, piece, to)?;
         parser.expect_keyword_is(K::TO).map_err(syntax)?;
-        let (location, format, force_null) = files(parser)?;
-        if !force_null.is_empty() {
+        let location = location(parser)?;
+        let (format, forced) = format_of_files(parser, &location)?;
+        let csv = if let Format::Csv(csv) = format { Some(csv) } else { None };
+        if forced != ForcedColumns::default() {
             return Err(Error::unsupported("FORCE_NULL in COPY TO"));
         }
-        let csv = if let Format::Csv(csv) = format { Some(csv) } else { None };
+        if csv.iter().any(|it| it.is_text_format || it.header_must_match || !it.encoding.is_empty())
+        {
+            return Err(Error::unsupported("this format for COPY TO a file")
+                .with_hint("Add (FORMAT csv) or (FORMAT parquet). Text is written in UTF-8."));
+        }
         return Ok(Command::Export(Box::new(Export { query, location, csv })));
     }
     parser.advance_token();
@@ -79,25 +108,34 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
     let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
     let columns = columns.map_err(syntax)?.iter().map(folded).collect();
     parser.expect_keyword_is(K::FROM).map_err(syntax)?;
-    let (location, format, force_null) = files(parser)?;
-    if !force_null.is_empty() && !matches!(format, Format::Csv(_)) {
-        return Err(Error::unsupported("FORCE_NULL for another format than CSV"));
+    let (source, (format, forced)) = if parser.parse_keyword(K::STDIN) {
+        let mut given = Given::parse(parser)?;
+        let name = given.format.take().unwrap_or("text".into());
+        (LoadSource::Client { is_binary: name == "binary" }, given.for_client(&name)?)
+    } else {
+        let location = location(parser)?;
+        let format = format_of_files(parser, &location)?;
+        (LoadSource::Location(location), format)
+    };
+    if forced != ForcedColumns::default()
+        && !matches!(&format, Format::Csv(it) if !it.is_text_format)
+    {
+        return Err(Error::unsupported("FORCE_NULL or FORCE_NOT_NULL for another format than CSV"));
     }
-    Ok(Command::Load(Box::new(Load { table, columns, force_null, location, format })))
+    Ok(Command::Load(Box::new(Load { table, columns, forced, source, format })))
 }
 
-/// The location, the format and the columns of `FORCE_NULL`. Unless an option names the format, the
-/// location's extension does.
-fn files(parser: &mut Parser) -> Result<(String, Format, Vec<String>)> {
-    let location = match parser.next_token().token {
-        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
+fn location(parser: &mut Parser) -> Result<String> {
+    match parser.next_token().token {
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => Ok(text),
         _ => {
             let message = "this COPY needs a file or a folder, in single quotes";
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(
-                "It runs no program and reads nothing from its client. Put the file under an \
-                 --allow-path that every node sees.",
-            ));
+            Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(
+                "It runs no program. Use STDIN or STDOUT, or put the file under an --allow-path that \
+                 every node sees.",
+            ))
         }
+<<<<<<< main
     };
     let stored_as =
         parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
@@ -108,6 +146,30 @@ fn files(parser: &mut Parser) -> Result<(String, Format, Vec<String>)> {
     let format = format.unwrap_or_else(|| options.format_by_extension(&location)).to_lowercase();
     let format = match &*format {
         "csv" => Format::Csv(options.csv(has_header)?),
+||||||| base
+    };
+    let stored_as =
+        parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
+    let mut force_null = Vec::new();
+    let mut options = Options::new(options(parser, &mut force_null)?);
+    let has_header = stored_as.is_some();
+    let format = stored_as.or_else(|| options.take("format"));
+    let format = format.as_deref().or(extension(&location)).unwrap_or("parquet").to_lowercase();
+    let format = match &*format {
+        "csv" => Format::Csv(options.csv(has_header)?),
+=======
+    }
+}
+
+/// Unless an option names the format, the location's extension does.
+fn format_of_files(parser: &mut Parser, location: &str) -> Result<(Format, ForcedColumns)> {
+    let mut given = Given::parse(parser)?;
+    let location = location.to_lowercase();
+    let by_name = extension(location.strip_suffix(".gz").unwrap_or(&location));
+    let name = given.format.take().unwrap_or(by_name.unwrap_or("parquet").into());
+    let format = match &*name {
+        "csv" | "tsv" | "text" => Format::Csv(given.dialect(&name)?),
+>>>>>>> growth
         "parquet" | "parq" | "pq" => Format::default(),
         other => {
             let message = format!("COPY format \"{other}\" is not supported for files");
@@ -115,11 +177,67 @@ fn files(parser: &mut Parser) -> Result<(String, Format, Vec<String>)> {
                 .with_hint("Add (FORMAT csv) or (FORMAT parquet)."));
         }
     };
-    options.finish().map(|()| (location, format, force_null))
+    given.options.finish().map(|()| (format, given.forced))
+}
+
+/// What follows the location.
+struct Given {
+    /// In lower case.
+    format: Option<String>,
+    /// It is in DataFusion's spelling, where CSV has a header by default.
+    is_stored_as: bool,
+    forced: ForcedColumns,
+    options: Options,
+}
+
+impl Given {
+    fn parse(parser: &mut Parser) -> Result<Self> {
+        let stored_as =
+            parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
+        let (mut forced, is_stored_as) = (ForcedColumns::default(), stored_as.is_some());
+        let mut options = Options::new(options(parser, &mut forced)?);
+        let format = stored_as.or_else(|| options.take("format")).map(|it| it.to_lowercase());
+        Ok(Self { format, is_stored_as, forced, options })
+    }
+
+    fn dialect(&mut self, format: &str) -> Result<Csv> {
+        let header_must_match = self.options.take_if("header", "match");
+        let usual = Csv {
+            header: self.is_stored_as || header_must_match,
+            header_must_match,
+            ..Csv::default()
+        };
+        // Both ask for what every load does: no row needs a vacuum later, and a bad line stops it.
+        self.options.take("freeze");
+        self.options.take_if("on_error", "stop");
+        self.options.csv(match format {
+            "csv" => usual,
+            "tsv" => Csv { delimiter: b'\t', ..usual },
+            _ => Csv { delimiter: b'\t', null: "\\N".into(), is_text_format: true, ..usual },
+        })
+    }
+
+    fn for_client(mut self, format: &str) -> Result<(Format, ForcedColumns)> {
+        match format {
+            "csv" | "text" => {}
+            "binary" => std::mem::replace(&mut self.options, Options::new([])).finish()?,
+            _ => {
+                let message = format!("COPY format \"{format}\" not recognized");
+                return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                    .with_hint("A client can send text, csv or binary."));
+            }
+        }
+        let csv = self.dialect(format)?;
+        if !has_single_bytes(&csv) {
+            return Err(Error::unsupported(format!("sending COPY data in {}", csv.encoding))
+                .with_hint("Save the file in UTF-8, or load it from the servers' files."));
+        }
+        self.options.finish().map(|()| (Format::Csv(csv), self.forced))
+    }
 }
 
 /// Names with their values, in brackets or as PostgreSQL's older words without.
-fn options(parser: &mut Parser, force_null: &mut Vec<String>) -> Result<Vec<(String, String)>> {
+fn options(parser: &mut Parser, forced: &mut ForcedColumns) -> Result<Vec<(String, String)>> {
     if parser.parse_keywords(&[K::PARTITIONED, K::BY]) {
         let message = "COPY does not write partitions";
         return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
@@ -133,11 +251,13 @@ fn options(parser: &mut Parser, force_null: &mut Vec<String>) -> Result<Vec<(Str
         let _ = parser.parse_keyword(K::AS);
         let stands_alone = !is_list || ends(parser) || parser.peek_token() == Token::Comma;
         match &*name {
-            "csv" if stands_alone => given.push(("format".into(), name)),
-            "header" if stands_alone => given.push((name, "true".into())),
-            "force_null" => {
-                let columns = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false);
-                force_null.extend(columns.map_err(syntax)?.iter().map(folded));
+            "csv" | "binary" if stands_alone => given.push(("format".into(), name)),
+            "header" | "freeze" if stands_alone => given.push((name, "true".into())),
+            "force_null" => forced.null.extend(columns(parser)?),
+            "force_not_null" => forced.not_null.extend(columns(parser)?),
+            "force" if parser.parse_keyword(K::NULL) => forced.null.extend(columns(parser)?),
+            "force" if parser.parse_keywords(&[K::NOT, K::NULL]) => {
+                forced.not_null.extend(columns(parser)?)
             }
             _ => given.push((name, value(parser)?)),
         }

@@ -183,7 +183,7 @@ fn switch(value: &str) -> Result<bool> {
     known.ok_or_else(|| invalid("HEADER requires a Boolean value".into()))
 }
 
-fn columns(parser: &mut Parser) -> Result<Vec<String>> {
+pub fn columns(parser: &mut Parser) -> Result<Vec<String>> {
     let _ = parser.parse_keyword(K::QUOTE);
     if parser.consume_token(&Token::Mul) {
         return Ok(vec!["*".into()]);

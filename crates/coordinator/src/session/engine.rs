@@ -12,16 +12,17 @@ use pivotwell_sql::tables::Tables;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::activity::Sessions;
+use super::plan_cache::PlanCache;
 use super::quotas::Quotas;
 use super::threads::Threads;
 use super::view_upgrade::ViewUpgrades;
 use crate::driver::{Driver, Ordering};
-use crate::listener::Listeners;
 use crate::logins::Logins;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::sandbox::Sandboxes;
 use crate::storage::Storage;
+use pivotwell_listener::Listeners;
 
 /// For all files that the coordinator itself writes for `COPY`.
 const EXPORT_MEMORY_BYTES: usize = 1 << 30;
@@ -35,7 +36,11 @@ pub struct Engine {
     pub metrics: Metrics,
     pub sessions: Sessions,
     pub quotas: Quotas,
+    pub(super) temporary_schemas: super::temporary::TemporarySchemas,
+    pub(super) compactions: super::merging::Compactions,
+    pub(super) gathering: super::gathering::Gathering,
     pub(super) tables: Tables,
+    pub(super) plan_cache: PlanCache,
     pub(super) threads: Threads,
     pub(super) sandboxes: Arc<Sandboxes>,
     pub(super) export_memory: Arc<dyn MemoryPool>,
@@ -71,6 +76,10 @@ impl Engine {
         let (metrics, threads) = (Metrics::new(&driver), Threads::new()?);
         Ok(Self {
             sessions: Sessions::default(),
+            plan_cache: PlanCache::default(),
+            temporary_schemas: Default::default(),
+            compactions: Default::default(),
+            gathering: Default::default(),
             quotas: Quotas::new(driver.clone()),
             listeners,
             logins,

@@ -6,33 +6,44 @@
 
 use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use futures::TryStreamExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_formats::storage::PartSizes;
 use pivotwell_formats::write::{Draft, Writer as FileWriter};
+<<<<<<< main
 use pivotwell_protocol::{
     Error, File, FolderTarget, Identity, Result, Rows, SqlState, Target, Totals, WrittenFile,
 };
+||||||| base
+use pivotwell_protocol::{
+    Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
+};
+=======
+use pivotwell_protocol::{Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals};
+>>>>>>> growth
 use pivotwell_runtime::batch::is_json;
 use pivotwell_runtime::numerics::Rounding;
+use pivotwell_snapshot::WrittenFile;
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Outlet, Staging, print};
 use tokio_util::sync::CancellationToken;
 
 use super::copy_files::Export;
 use super::history::abandoned;
+use super::saved::Publication;
 use super::writes::Writer;
 use super::{Session, Statement};
 use crate::storage::Proof;
 
 /// An interrupted export gets so long to clean up before its client is told, and does the rest after.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
+const BETWEEN_TRIES: Duration = Duration::from_millis(200);
 
 /// Whether an export is published, or why not. Its last step and an interrupt race to say.
 #[derive(Clone, Default)]
@@ -77,12 +88,19 @@ struct Exporter {
     /// Nobody waits for the statement any more.
     unwanted: CancellationToken,
     verdict: Verdict,
+<<<<<<< main
     proof: Option<Proof>,
     author: Identity,
     part_sizes: PartSizes,
+||||||| base
+=======
+    /// Set if its client is behind a gateway.
+    publication: Option<Publication>,
+>>>>>>> growth
 }
 
 impl Session {
+<<<<<<< main
     /// Returns PostgreSQL's tag. It is published only if `proof` covers all that it has read.
     pub(super) async fn export(
         &self,
@@ -105,6 +123,13 @@ impl Session {
         proof: Option<Proof>,
         part_sizes: PartSizes,
     ) -> Result<String> {
+||||||| base
+    /// Returns PostgreSQL's tag.
+    pub(super) async fn export(&self, statement: &Statement, export: Export) -> Result<String> {
+=======
+    /// Returns PostgreSQL's tag.
+    pub(super) async fn export(&mut self, statement: &Statement, export: Export) -> Result<String> {
+>>>>>>> growth
         let outlet = self.engine.tables.outlet(&export.location)?;
         export.check_extension()?;
         let writer = self.writer(statement).await?;
@@ -125,6 +150,7 @@ impl Session {
         let unwanted = CancellationToken::new();
         let _waiting = unwanted.clone().drop_guard();
         let (verdict, interrupt) = (Verdict::default(), writer.interrupt.clone());
+<<<<<<< main
         let exporter = Exporter {
             writer,
             export,
@@ -135,6 +161,20 @@ impl Session {
             proof,
             author: self.identity.clone(),
             part_sizes,
+||||||| base
+        let exporter =
+            Exporter { writer, export, schema, reservation, unwanted, verdict: verdict.clone() };
+=======
+        let publication = self.publication();
+        let exporter = Exporter {
+            writer,
+            export,
+            schema,
+            reservation,
+            unwanted,
+            verdict: verdict.clone(),
+            publication,
+>>>>>>> growth
         };
         let mut running = std::pin::pin!(self.engine.threads.finish(exporter.run(rows, outlet)));
         let rows = match interrupt.guard(async { Ok((&mut running).await) }).await {
@@ -146,8 +186,12 @@ impl Session {
                 }
             },
         };
-        Ok(format!("COPY {}", rows?))
+        rows.map(tag)
     }
+}
+
+fn tag(rows: Rows) -> String {
+    format!("COPY {rows}")
 }
 
 impl Exporter {
@@ -159,7 +203,11 @@ impl Exporter {
             Ok(()) => self.folder(rows, outlet, &mut totals).await,
         };
         match &outcome {
-            Ok(_) => self.writer.record.end_published(totals).await,
+            Ok(rows) => {
+                // If this fails, and the reply is lost too, the client is told that the outcome is unknown.
+                let _ = self.publication.as_ref().map(|it| it.end(tag(*rows)));
+                self.writer.record.end_published(totals).await
+            }
             Err(error) => drop(self.writer.record.end(totals, Some(error)).await),
         }
         outcome
@@ -196,7 +244,18 @@ impl Exporter {
 
     async fn folder(&self, rows: Lowered, outlet: Outlet, totals: &mut Totals) -> Result<Rows> {
         let Writer { engine, record, .. } = &self.writer;
-        let mut staging = engine.tables.stage(outlet, engine.peers.own_id(), record.id).await?;
+        let contested_until = self.publication.as_ref().and_then(|it| it.contested_until);
+        let mut staging = loop {
+            match engine.tables.stage(outlet.clone(), engine.peers.own_id(), record.id).await {
+                Err(error)
+                    if error.state == SqlState::DUPLICATE_FILE
+                        && Some(Instant::now()) < contested_until =>
+                {
+                    self.writer.interrupt.guard(tokio::time::sleep(BETWEEN_TRIES).map(Ok)).await?
+                }
+                staging => break staging?,
+            }
+        };
         let outcome = self.fill(&mut staging, rows, totals).await;
         staging.abandon().await;
         outcome
@@ -211,7 +270,13 @@ impl Exporter {
         let csv = self.export.csv.clone();
         let extension = if csv.is_some() { "csv" } else { "parquet" };
         let target = Target::Folder(FolderTarget { location: staging.outlet().location(), csv });
+<<<<<<< main
         let rows = rows.writing(target, self.schema.clone(), false)?;
+||||||| base
+        let rows = rows.writing(target, self.schema.clone())?;
+=======
+        let rows = rows.writing(target, self.schema.clone(), None)?;
+>>>>>>> growth
         let mut files = self.while_wanted(self.writer.files_of(rows, totals, |_| ())).await?;
         // Even with no rows, a reader must find the columns.
         if files.is_empty() {
@@ -226,6 +291,7 @@ impl Exporter {
 
     /// The history may have said already that it failed, or the catalog may have been an old one.
     async fn may_publish(&self) -> Result<()> {
+<<<<<<< main
         let Writer { engine, record, interrupt, .. } = &self.writer;
         let checking = async {
             record.begin_publishing().await?;
@@ -234,6 +300,12 @@ impl Exporter {
             engine.storage.check_proof(proof).await
         };
         self.while_wanted(interrupt.guard(checking)).await
+||||||| base
+        self.while_wanted(self.writer.interrupt.guard(self.writer.record.check_owned())).await
+=======
+        self.while_wanted(self.writer.interrupt.guard(self.writer.record.check_owned())).await?;
+        self.publication.as_ref().map_or(Ok(()), Publication::begin)
+>>>>>>> growth
     }
 
     fn begin(&self, draft: Box<dyn Draft>) -> Result<FileWriter> {

@@ -8,7 +8,7 @@ use pivotwell_catalog::QueryChange;
 use pivotwell_protocol::{Error, Owner, QueryId, Result, Rows, SqlState, Term, Totals};
 use tokio::sync::oneshot;
 
-use super::Engine;
+use super::{Engine, Interrupt};
 use crate::clock;
 use crate::driver::{Owned, TIME_TO_RECORD};
 
@@ -69,8 +69,23 @@ impl Record {
 
     /// Returns once the row is complete. If this fails, the history does not say that the query has
     /// finished, and so neither may anybody else.
-    pub async fn end(mut self, totals: Totals, error: Option<&Error>) -> Result<()> {
-        let patience = if error.is_some() { TIME_TO_RECORD_ERROR } else { TIME_TO_RECORD };
+    pub async fn end(self, totals: Totals, error: Option<&Error>) -> Result<()> {
+        self.end_unless(totals, error, None).await
+    }
+
+    async fn end_unless(
+        mut self,
+        totals: Totals,
+        error: Option<&Error>,
+        interrupt: Option<&Interrupt>,
+    ) -> Result<()> {
+        let patience = interrupt.map_or(TIME_TO_RECORD, |_| self.engine.driver.catalog_wait);
+        let patience = if error.is_some() { TIME_TO_RECORD_ERROR } else { patience };
+        // A cancel that comes after the last row counts only if the catalog keeps the client waiting.
+        let interrupted = async {
+            clock::sleep(TIME_TO_RECORD_ERROR).await;
+            interrupt?.guard(std::future::pending::<Result<()>>()).await.err()
+        };
         let (engine, owned) = (self.engine.clone(), self.owned.clone());
         // A coordinator that is cut off from the catalog hears of that only from the workers.
         let taken = engine.driver.terms.until_taken(owned.term);
@@ -79,6 +94,10 @@ impl Record {
             biased;
             outcome = written => outcome,
             () = taken => return Err(Error::taken_over()),
+            Some(reason) = interrupted, if error.is_none() => {
+                engine.catalog().deny_end(owned.term, reason.clone());
+                return Err(reason);
+            }
         };
         match outcome {
             Some(Ok(Ok(()))) => Ok(()),
@@ -90,9 +109,15 @@ impl Record {
 
     /// Like [`Self::end`], for a query whose client is given the error if this fails. The history
     /// then gets that error too, in the place of the end that is still on its way.
-    pub async fn end_answer(self, totals: Totals, error: Option<&Error>) -> Result<()> {
+    /// With an `interrupt`, it waits for the catalog as long as a running query does.
+    pub async fn end_answer(
+        self,
+        totals: Totals,
+        error: Option<&Error>,
+        interrupt: Option<&Interrupt>,
+    ) -> Result<()> {
         let (catalog, term) = (self.engine.catalog().clone(), self.owned.term);
-        self.end(totals, error).await.inspect_err(|failure| {
+        self.end_unless(totals, error, interrupt).await.inspect_err(|failure| {
             if error.is_none() && failure.is_catalog_away() {
                 catalog.deny_end(term, failure.clone());
             }

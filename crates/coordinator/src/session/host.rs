@@ -72,19 +72,27 @@ impl Host {
         let Inputs { statement, parameters, viewer } = Arc::unwrap_or_clone(inputs);
         let assignments = viewer.assignments.clone();
         let request = Request::new(self.clone(), statement, parameters, viewer);
+        let sent = |(query, columns)| (SentQuery::from(query), SentSchema(columns));
         let encoded = match task {
             Task::Describe => {
                 encode(request.describe().await.map(|(it, rows)| (it, SentSchema(rows))))
             }
-            Task::DescribeWrite => encode(request.describe_write().await),
-            Task::LookForColumns => encode(request.look_for_columns().await),
-            Task::DescribeView => {
-                encode(request.describe_view().await.map(|(it, reads)| (SentSchema(it), reads)))
+            Task::DescribeWrite => {
+                encode(request.describe_write().await.map(|(it, rows)| (it, rows.map(SentSchema))))
             }
-            Task::Lower => encode(
-                request.lower().await.map(|(it, rows)| (SentQuery::from(it), SentSchema(rows))),
+            Task::DescribeLoad => encode(request.describe_load()),
+            Task::LookForColumns => encode(request.look_for_columns().await),
+            Task::DescribeView => encode(
+                request
+                    .describe_view()
+                    .await
+                    .map(|(it, reads, names)| (SentSchema(it), reads, names)),
             ),
-            Task::PlanWrite => encode(request.plan_write().await),
+            Task::Lower => encode(request.lower().await.map(sent)),
+            Task::LowerForAnyKeys(first) => {
+                encode(request.lower_for_any_keys(first).await.map(sent))
+            }
+            Task::PlanWrite { may_gather } => encode(request.plan_write(may_gather).await),
             Task::Explain => encode(request.explain().await),
             Task::Run => encode(request.run().await),
             Task::Rehearse => encode(request.rehearse().await),

@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_catalog::{Layout, TableDefinition};
 use pivotwell_protocol::Result;
+use pivotwell_sql::tables::Modifying;
 use pivotwell_sql::tables::remote::{Changes, Question, SentQuery};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -43,16 +44,20 @@ pub enum Job {
 pub enum Task {
     /// `(Vec<Parameter>, SentSchema)`: its parameters and its columns.
     Describe,
-    /// `Vec<Parameter>`, of its parameters.
+    /// `(Vec<Parameter>, Option<SentSchema>)`: its parameters, and the columns of its `RETURNING`.
     DescribeWrite,
+    /// `(i64, SentSchema)`: the id of the table that it loads, and the columns.
+    DescribeLoad,
     /// Nothing. Its tables gain the columns of their new files, if its answer would show those.
     LookForColumns,
-    /// `(SentSchema, Reads)`: the columns of a view, and of what it reads.
+    /// `(SentSchema, Reads, FullNames)`: the columns of a view, and what it reads.
     DescribeView,
     /// `(SentQuery, SentSchema)`, with the columns as the client sees them.
     Lower,
+    /// The same, for a text with markers in the place of its keys, which get the numbers from this on.
+    LowerForAnyKeys(i64),
     /// `Option<SentWrite>`.
-    PlanWrite,
+    PlanWrite { may_gather: bool },
     /// The text of the plan of a query that runs in the sandbox.
     Explain,
     /// Nothing, after its rows.
@@ -93,15 +98,24 @@ pub enum Report {
     },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct SentWrite {
     /// The table to make. Otherwise the rows are appended.
     pub creates: Option<NewTable>,
     pub layout: Layout,
     pub rows: Option<SentQuery>,
     pub if_not_exists: bool,
+<<<<<<< main
     /// Those that its query reads.
     pub views: Vec<String>,
+||||||| base
+=======
+    /// Set if the rows are changes.
+    pub modifying: Option<Modifying>,
+    pub returning: Option<SentSchema>,
+    /// In the place of `rows`, for an insert that is to be [gathered](super::gathering).
+    pub computed: Option<SentBatch>,
+>>>>>>> growth
 }
 
 /// See [`Change::Create`](pivotwell_catalog::Change::Create).
@@ -110,6 +124,8 @@ pub struct NewTable {
     pub definition: TableDefinition,
     pub replace: bool,
     pub keeps_copies: bool,
+    /// Set by `ALTER TABLE`: the id of the table that it refills, and what the directory must follow.
+    pub alters: Option<(i64, Vec<pivotwell_catalog::DirectoryChange>)>,
 }
 
 /// As a schema of one field.

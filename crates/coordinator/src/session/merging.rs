@@ -1,17 +1,20 @@
-//! Merges the small files of stored tables, one merge at a time.
+//! Compaction: merges small files, rewrites those with many deleted rows, and sorts tables with `CLUSTER BY`.
 //!
-//! A merge is a write like any other, whose commit also takes the old files out of the manifest.
-//! Of two that take the same file, one fails.
+//! A compaction is a write like any other, whose commit also takes the old files out of the manifest, and
+//! carries over the deletes that were made meanwhile. Of two that take the same file, one fails.
 //!
 //! A long transaction merges its own files, since each of its queries and checks of keys reads them all.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_catalog::{Change, Entry, Layout, Scope, Table};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use pivotwell_catalog::{Change, Layout, Manifest, Scope, Table};
 use pivotwell_planner::query::Filing;
 use pivotwell_protocol::{FileId, Result};
+use pivotwell_snapshot::TableSnapshot;
 use pivotwell_sql::tables::Tables;
 
 use super::history::Record;
@@ -20,82 +23,169 @@ use super::{Engine, Interrupt, Session};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// Each is one task.
+const COMPACTIONS_AT_ONCE: usize = 8;
 /// A transaction with fewer small files leaves them to be merged after its commit.
 const OWN_FILES_WORTH_A_MERGE: usize = 32;
 /// The user and the application that the history shows.
 pub(super) const AUTHOR: &str = "pivotwell";
 
-type Merge = (Arc<Table>, Layout, Vec<FileId>);
+/// Files of one table, whose live rows are to be written again.
+pub(super) struct Merge {
+    pub table: Arc<Table>,
+    pub layout: Layout,
+    pub files: Vec<FileId>,
+    /// Whether the rows are sorted by the table's `CLUSTER BY`. Otherwise they keep their order, in one file.
+    pub sorts: bool,
+}
+
+/// Keeps this coordinator's compactions from spoiling a long sort. No answer depends on it.
+#[derive(Default)]
+pub struct Compactions {
+    /// The files that a background compaction has chosen.
+    claimed: Mutex<HashSet<FileId>>,
+    /// By table: commits of deletes share it, and a sort that they keep overtaking takes it whole.
+    pub(super) delete_locks: Mutex<HashMap<i64, Arc<tokio::sync::RwLock<()>>>>,
+}
+
+/// Gives the groups of a table's files that are each to be written again together.
+type Choice = fn(&Manifest) -> Vec<Vec<FileId>>;
 
 impl Engine {
-    pub async fn merge_small_files(self: Arc<Self>) {
-        // The revision at which each table was found to have nothing to merge.
-        let mut tidy = HashMap::new();
+    /// Large files have loops of their own, so that small ones do not pile up while one is rewritten.
+    pub async fn compact_files(self: Arc<Self>) {
+        let small = |manifest: &Manifest| {
+            manifest.small_files.groups_to_merge().take(COMPACTIONS_AT_ONCE).collect()
+        };
+        let sparse = |manifest: &Manifest| {
+            manifest.sparse_files.iter().take(COMPACTIONS_AT_ONCE).map(|id| vec![*id]).collect()
+        };
+        let unsorted = |manifest: &Manifest| vec![manifest.files_to_sort()];
+        futures::join!(
+            self.keep_compacting(small, 2, false),
+            self.keep_compacting(sparse, 1, false),
+            self.keep_compacting(unsorted, 1, true)
+        );
+    }
+
+    /// A group is left alone if fewer than `least` of its files are unclaimed.
+    async fn keep_compacting(self: &Arc<Self>, choose: Choice, least: usize, sorts: bool) {
         loop {
             tokio::time::sleep(LOOK_INTERVAL).await;
             if !self.storage.is_keeper() {
                 continue;
             }
-            let (engine, known) = (self.clone(), std::mem::take(&mut tidy));
-            let Ok((merges, now_tidy)) =
-                self.threads.finish(async move { engine.merges(known) }).await
-            else {
-                continue;
-            };
-            tidy = now_tidy;
-            let mut failed = false;
-            for merge in merges {
-                failed |= self.merge(merge).await.is_err();
-            }
-            if failed {
+            let engine = self.clone();
+            let claiming = self.threads.finish(async move { engine.claim(choose, least, sorts) });
+            let Ok(merges) = claiming.await else { continue };
+            let claimed: HashSet<_> = merges.iter().flat_map(|it| it.files.clone()).collect();
+            let outcome = self.merge_all(merges, &Interrupt::default()).await;
+            self.compactions.claimed.lock().retain(|file| !claimed.contains(file));
+            if outcome.is_err() {
                 tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
     }
 
+<<<<<<< main
     fn merges(&self, known: HashMap<i64, u64>) -> Result<(Vec<Merge>, HashMap<i64, u64>)> {
         let catalog = self.catalog();
         let (manifests, mut merges, mut tidy) = (catalog.manifests()?, Vec::new(), HashMap::new());
         for table in
             catalog.tables().into_iter().filter(|it| it.definition.check_readable().is_ok())
         {
+||||||| base
+    fn merges(&self, known: HashMap<i64, u64>) -> Result<(Vec<Merge>, HashMap<i64, u64>)> {
+        let catalog = self.catalog();
+        let (manifests, mut merges, mut tidy) = (catalog.manifests()?, Vec::new(), HashMap::new());
+        for table in catalog.tables() {
+=======
+    fn claim(&self, choose: Choice, least: usize, sorts: bool) -> Result<Vec<Merge>> {
+        let (manifests, mut merges) = (self.catalog().manifests()?, Vec::new());
+        for table in self.catalog().tables() {
+>>>>>>> growth
             let Some(manifest) = manifests.tables.get(&table.id) else { continue };
-            let readable = manifest.files().filter(|entry| !entry.holders.is_empty());
-            let sizes = readable.map(|Entry { id, description, .. }| {
-                (*id, description.row_groups.iter().map(|group| group.0).sum(), description.size)
-            });
-            let is_new = known.get(&table.id) != Some(&manifest.changed);
-            match is_new.then(|| pivotwell_replication::to_merge(sizes)).filter(|it| !it.is_empty())
-            {
-                Some(files) => merges.push((table, manifest.layout.clone(), files)),
-                None => drop(tidy.insert(table.id, manifest.changed)),
+            for mut files in choose(manifest) {
+                let mut claimed = self.compactions.claimed.lock();
+                files.retain(|file| !claimed.contains(file));
+                if files.len() >= least {
+                    claimed.extend(&files);
+                    merges.push(Merge {
+                        table: table.clone(),
+                        layout: manifest.layout.clone(),
+                        files,
+                        sorts,
+                    });
+                }
             }
         }
-        Ok((merges, tidy))
+        Ok(merges)
     }
 
-    async fn merge(self: &Arc<Self>, merge: Merge) -> Result<()> {
+    /// Each commits by itself. One that fails does not stop the others.
+    pub(super) async fn merge_all(
+        self: &Arc<Self>,
+        merges: Vec<Merge>,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let merging =
+            futures::stream::iter(merges).map(|merge| self.merge(merge, interrupt.clone()));
+        merging
+            .buffer_unordered(COMPACTIONS_AT_ONCE)
+            .fold(Ok(()), async |all, one| all.and(one))
+            .await
+    }
+
+    async fn merge(self: &Arc<Self>, merge: Merge, interrupt: Interrupt) -> Result<()> {
+        interrupt.guard(async { Ok(()) }).await?;
         let tables = self.tables.begin(Scope::Statement);
+<<<<<<< main
         let catalog = tables.catalog().clone();
         let Staged { write, unrecorded, .. } =
             self.stage_merge(tables, merge, Interrupt::default()).await?;
         let committing = self.storage.committing(catalog, Vec::from_iter(write));
         let outcome = committing.commit(None, Some(unrecorded.record.owned.term)).await;
+||||||| base
+        let catalog = tables.catalog().clone();
+        let Staged { write, unrecorded, .. } =
+            self.stage_merge(tables, merge, Interrupt::default()).await?;
+        let committing = self.storage.committing(catalog, Vec::from_iter(write));
+        let outcome = committing.commit(Some(unrecorded.record.owned.term)).await;
+=======
+        let (table, sorts) = (merge.table.clone(), merge.sorts);
+        let (Staged { write, unrecorded, .. }, old) =
+            self.stage_merge(tables.clone(), merge, interrupt).await?;
+        let (catalog, term) = (tables.catalog(), Some(unrecorded.record.owned.term));
+        let commit = || {
+            self.storage
+                .committing(catalog.clone(), Vec::from_iter(write.clone()))
+                .commit(term)
+                .boxed()
+        };
+        let outcome = match sorts {
+            true => self.commit_sort(&tables, &table, old.files(), commit).await,
+            false => commit().await,
+        };
+>>>>>>> growth
         let _ = unrecorded.record(outcome.as_ref().err()).await;
         outcome
     }
 
-    /// Adds it to the transaction that has these `tables`.
+    /// Adds it to the transaction that has these `tables`. Also returns the old files, as it has read them.
     async fn stage_merge(
         self: &Arc<Self>,
         tables: Tables,
-        (table, layout, merged): Merge,
+        Merge { table, layout, files, sorts }: Merge,
         interrupt: Interrupt,
-    ) -> Result<Staged> {
-        let text = format!("-- merge {} small files of {}", merged.len(), table.definition.name);
-        let record = Record::begin(self, AUTHOR, AUTHOR, &text, false).await?;
-        let source = tables.clone();
+    ) -> Result<(Staged, TableSnapshot)> {
+        let text = match (files.len(), &table.definition.name) {
+            (count, name) if sorts => format!("-- sort {count} files of {name}"),
+            (1, name) => format!("-- write a file of {name} again, without its deleted rows"),
+            (count, name) => format!("-- merge {count} small files of {name}"),
+        };
+        let writer = self.own_writer(tables.clone(), &text, interrupt).await?;
         let planning = self.threads.finish(async move {
+<<<<<<< main
             let mut rows = source.rows_of(table.clone(), &merged).await?;
             rows.query.filing = Some(Filing::OneFile);
             let change = Change::Merge { table, merged };
@@ -107,10 +197,50 @@ impl Engine {
                 read: Vec::new(),
                 views: Vec::new(),
             }))
+||||||| base
+            let mut rows = source.rows_of(table.clone(), &merged).await?;
+            rows.query.filing = Some(Filing::OneFile);
+            let change = Change::Merge { table, merged };
+            Ok(Some(Writing {
+                change,
+                layout,
+                rows: Some(rows),
+                if_not_exists: false,
+                read: Vec::new(),
+            }))
+=======
+            let mut rows = match sorts {
+                true => {
+                    tables
+                        .clustered_rows_of(table.clone(), &files, &layout.clustering.columns)
+                        .await?
+                }
+                false => tables.rows_of(table.clone(), &files).await?,
+            };
+            rows.query.filing = (!sorts).then_some(Filing::OneFile);
+            let (merged, sorted) = (
+                rows.snapshot_of(&table.definition.name),
+                sorts.then_some(layout.clustering.level),
+            );
+            let change = Change::Merge { table, merged: merged.clone(), sorted };
+            Ok((Writing::of_rows(change, layout, rows), merged))
+>>>>>>> growth
         });
+        let planned = planning.await;
+        let old = planned.as_ref().map(|(_, old)| old.clone()).unwrap_or_default();
+        Ok((writer.run(planned.map(|(writing, _)| Some(writing))).await?, old))
+    }
+
+    /// For a query that the cluster makes by itself, which the history shows with this `text`.
+    pub(super) async fn own_writer(
+        self: &Arc<Self>,
+        tables: Tables,
+        text: &str,
+        interrupt: Interrupt,
+    ) -> Result<Writer> {
+        let record = Record::begin(self, AUTHOR, AUTHOR, text, false).await?;
         let (engine, settings) = (self.clone(), Default::default());
-        let writer = Writer { engine, tables, record, user: AUTHOR.into(), settings, interrupt };
-        writer.run(planning.await).await
+        Ok(Writer { engine, tables, record, user: AUTHOR.into(), settings, interrupt, limit: None })
     }
 }
 
@@ -129,10 +259,12 @@ impl Session {
         if merged.len() < OWN_FILES_WORTH_A_MERGE {
             return Ok(());
         }
-        let describing =
-            async move { Ok((table.clone(), catalog.layout(&table)?.unwrap_or_default(), merged)) };
+        let describing = async move {
+            let layout = catalog.layout(&table)?.unwrap_or_default();
+            Ok(Merge { table, layout, files: merged, sorts: false })
+        };
         let merge = self.off_thread(describing).await?;
-        let Staged { write, unrecorded, .. } =
+        let (Staged { write, unrecorded, .. }, _) =
             self.engine.stage_merge(tables, merge, self.interrupt.clone()).await?;
         if let Some(transaction) = &mut self.transaction {
             transaction.writes.extend(write);

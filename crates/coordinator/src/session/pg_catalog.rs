@@ -9,12 +9,14 @@
 //! | Tables, columns, functions, settings    | [`tables`], in that crate's layouts              |
 //! | `pg_tables`, all of `information_schema` | `views.sql`                                      |
 //! | Keys, their indexes, defaults           | [`keys`]                                         |
+//! | Grants, members, comments, dependencies | [`rights`]                                       |
 //! | Triggers, sequences and all the rest    | Empty, and dropped from the query before it is planned |
 
 mod activity;
 mod functions;
 mod keys;
 mod rewrite;
+mod rights;
 mod snapshot;
 mod tables;
 mod vectors;
@@ -26,7 +28,6 @@ use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider,
     MemoryCatalogProviderList, MemorySchemaProvider, SchemaProvider,
 };
-use datafusion::common::TableReference;
 use datafusion::execution::{FunctionRegistry, SessionState};
 use pivotwell_dialect::{CATALOG, TABLE_OID, to_error};
 use pivotwell_protocol::{Error, Result};
@@ -57,10 +58,10 @@ pub fn view(schema: Option<&str>, name: &str) -> Option<&'static str> {
 }
 
 /// Whether it is in either schema. A bare name is looked for in `pg_catalog` first.
-pub fn has(table: &TableReference) -> bool {
-    match table.schema() {
+pub fn has(schema: Option<&str>, name: &str) -> bool {
+    match schema {
         Some(schema) => [PG_CATALOG, INFORMATION_SCHEMA].contains(&schema),
-        None => tables::exists(table.table()) || view(None, table.table()).is_some(),
+        None => tables::exists(name) || view(None, name).is_some(),
     }
 }
 
@@ -74,6 +75,7 @@ pub async fn provide(
     if named.tables.is_empty() && named.functions.is_empty() {
         return Ok(());
     }
+    pivotwell_dialect::single_use::note();
     let snapshot = Arc::new(Snapshot::take(host, viewer).await?);
     for function in named.functions {
         state.register_udf(function.bind(snapshot.clone())).map_err(to_error)?;

@@ -5,15 +5,21 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
+<<<<<<< main
 use pivotwell_catalog::{Change, Reading, Reads};
+||||||| base
+use pivotwell_catalog::{Change, Reads};
+=======
+use pivotwell_catalog::{Change, FullNames, Reads};
+>>>>>>> growth
 use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::Tables;
-use pivotwell_sql::tables::remote::{Listings, SentQuery, TableServer};
+use pivotwell_sql::tables::remote::{Dependencies, Listings, SentQuery, TableServer};
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,6 +41,7 @@ const ROWS_AHEAD_BYTES: u32 = 1 << 20;
 const MOST_TRIES: usize = 3;
 
 /// A statement, with all that planning needs of its session.
+#[derive(Clone)]
 pub struct Planning {
     pub engine: Arc<Engine>,
     /// Those of its transaction.
@@ -58,6 +65,8 @@ struct Conversation {
     tables: TableServer,
     planning: Option<Planning>,
     rows: Option<RowSink>,
+    /// Set if the plan is to be kept.
+    dependencies: Option<Arc<Mutex<Dependencies>>>,
 }
 
 struct RowSink {
@@ -88,10 +97,16 @@ pub async fn parse(
     marks: bool,
 ) -> Result<Vec<Statement>> {
     pivotwell_dialect::check_length(sql.len())?;
+    // With marks, the same text may mean something else.
+    let plan_cache = Some(&engine.plan_cache).filter(|_| !(marks && sql.contains('?')));
+    if let Some(statement) = plan_cache.and_then(|it| it.parsed(sql)) {
+        return Ok(vec![statement]);
+    }
     let wanted = Wanted::Parse { sql: sql.into(), marks };
-    Conversation::new(engine.clone(), engine.tables.clone(), user)
-        .hold(wanted, |parsed, _| Ok(parsed))
-        .await
+    let conversation = Conversation::new(engine.clone(), engine.tables.clone(), user);
+    let parsed: Vec<_> = conversation.hold(wanted, |parsed, _| Ok(parsed)).await?;
+    plan_cache.inspect(|it| it.note_parsed(sql, &parsed));
+    Ok(parsed)
 }
 
 /// The name and the columns of each view, whoever may read it.
@@ -111,9 +126,17 @@ impl Planning {
         self.run(Task::Describe, |(types, SentSchema(columns)), _| Ok((types, columns))).await
     }
 
-    /// The types of its parameters.
-    pub async fn describe_write(self) -> Result<Vec<Parameter>> {
-        self.run(Task::DescribeWrite, |types, _| Ok(types)).await
+    /// The types of its parameters, and the columns of its `RETURNING`.
+    pub async fn describe_write(self) -> Result<(Vec<Parameter>, Option<SchemaRef>)> {
+        self.run(Task::DescribeWrite, |(types, columns): (_, Option<SentSchema>), _| {
+            Ok((types, columns.map(|it| it.0)))
+        })
+        .await
+    }
+
+    /// The id of the table that it loads, and the columns.
+    pub async fn describe_load(self) -> Result<(i64, SchemaRef)> {
+        self.run(Task::DescribeLoad, |(table, SentSchema(columns)), _| Ok((table, columns))).await
     }
 
     pub async fn look_for_columns(self) -> Result<()> {
@@ -121,8 +144,11 @@ impl Planning {
     }
 
     /// The columns of a view of this query, and those of the relations that it names.
-    pub async fn describe_view(self) -> Result<(SchemaRef, Reads)> {
-        self.run(Task::DescribeView, |(SentSchema(columns), reads), _| Ok((columns, reads))).await
+    pub async fn describe_view(self) -> Result<(SchemaRef, Reads, FullNames)> {
+        self.run(Task::DescribeView, |(SentSchema(columns), reads, names), _| {
+            Ok((columns, reads, names))
+        })
+        .await
     }
 
     pub async fn explain(self) -> Result<String> {
@@ -141,13 +167,56 @@ impl Planning {
     pub async fn submit(self, id: QueryId) -> Result<(SchemaRef, Source)> {
         let (engine, settings) = (self.engine.clone(), self.settings());
         let user = self.inputs.viewer.identity.name.clone();
+        engine.driver.check_room_for(&user)?;
         let (ordering, _wanted) = engine.ordering(&user);
+        // Unboxed, this future makes a session's too deep for the compiler to check.
+        let (hit, unknown) = match engine.plan_cache.find(&self).boxed().await {
+            Ok(hit) => (Some(hit), None),
+            Err(unknown) => (None, unknown),
+        };
         let submit = move |lowered: Lowered, schema| {
             engine.tables.note_counts(id, &lowered.counted);
             let running = engine.driver.submit(id, user, lowered, settings, &ordering)?;
+            if let Some(unknown) = unknown.filter(|_| running.is_lookup()) {
+                engine.plan_cache.note_lookup(unknown);
+            }
             Ok((schema, Source::Cluster(Box::new(running))))
         };
+<<<<<<< main
         self.lower_then(Receiver::Client, submit).await
+||||||| base
+        self.lower_then(submit).await
+=======
+        let Some(hit) = hit else { return self.lower_then(submit).await };
+        let engine = self.engine.clone();
+        let core = engine.sandboxes.cores.take(&self.inputs.viewer.identity.name).await?;
+        let binding = engine.threads.run(async move {
+            let reader = self.inputs.viewer.identity.clone();
+            let mut tables = TableServer::new(self.tables.clone(), reader);
+            Ok(match hit.bind(&self, &mut tables).await {
+                Some((lowered, schema)) => Ok(submit(lowered, schema)?),
+                None => Err((self, submit)),
+            })
+        });
+        match core.spend_on(binding.boxed()).await? {
+            Ok(started) => Ok(started),
+            Err((unplanned, submit)) => unplanned.lower_then(submit).await,
+        }
+    }
+
+    /// The query without and with its files, its columns, and what it has learned of the catalog.
+    pub async fn lower_for_any_keys(
+        self,
+        first: i64,
+    ) -> Result<(SentQuery, Lowered, SchemaRef, Dependencies)> {
+        let wanted = Wanted::Plan(Task::LowerForAnyKeys(first), self.inputs.clone());
+        let mut conversation = self.into_conversation();
+        let noted = conversation.dependencies.insert(Arc::default()).clone();
+        let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
+            Ok((query.clone(), tables.restore(query)?, schema, std::mem::take(&mut *noted.lock())))
+        };
+        conversation.hold(wanted, restore).await
+>>>>>>> growth
     }
 
     /// A query for the cluster, whatever it reads, and its columns.
@@ -156,22 +225,59 @@ impl Planning {
     }
 
     /// `None` if the table exists, and the statement is content with that.
-    pub async fn plan_write(self) -> Result<Option<Writing>> {
+    pub async fn plan_write(self, may_gather: bool) -> Result<Option<Writing>> {
         let restore = |write: SentWrite, tables: &TableServer| {
+<<<<<<< main
             let SentWrite { creates, layout, rows, if_not_exists, views } = write;
+||||||| base
+            let SentWrite { creates, layout, rows, if_not_exists } = write;
+=======
+            let SentWrite { creates, layout, rows, if_not_exists, modifying, returning, computed } =
+                write;
+>>>>>>> growth
             let change = match creates {
+<<<<<<< main
                 Some(NewTable { definition, replace, keeps_copies }) => Change::Create {
                     definition,
                     layout: layout.clone().into(),
                     replace,
                     keeps_copies,
                 },
+||||||| base
+                Some(NewTable { definition, replace, keeps_copies }) => {
+                    Change::Create { definition, layout: layout.clone(), replace, keeps_copies }
+                }
+=======
+                Some(NewTable { definition, alters: Some((old, changes)), .. }) => {
+                    let (layout, reason) = (layout.clone(), pivotwell_catalog::Refill::Alter);
+                    Change::Refill { old, definition, layout, reason, changes }
+                }
+                Some(NewTable { definition, replace, keeps_copies, .. }) => {
+                    Change::Create { definition, layout: layout.clone(), replace, keeps_copies }
+                }
+>>>>>>> growth
                 None => Change::Append(tables.written()?),
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
+<<<<<<< main
             Ok(Writing { change, layout, rows, if_not_exists, read: tables.read(), views })
+||||||| base
+            Ok(Writing { change, layout, rows, if_not_exists, read: tables.read() })
+=======
+            let returning = returning.map(|SentSchema(columns)| columns);
+            Ok(Writing {
+                change,
+                layout,
+                rows,
+                if_not_exists,
+                modifying,
+                returning,
+                computed: computed.map(|it| it.0),
+                read: tables.read(),
+            })
+>>>>>>> growth
         };
-        self.run(Task::PlanWrite, move |write: Option<_>, tables| {
+        self.run(Task::PlanWrite { may_gather }, move |write: Option<_>, tables| {
             write.map(|write| restore(write, tables)).transpose()
         })
         .await
@@ -215,7 +321,9 @@ impl Planning {
         let inputs = self.inputs.clone();
         let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
             let lowered = tables.restore(query)?;
-            let checked = snapshot.iter().try_for_each(|it| it.check(&catalog, &tables.read()));
+            let checked = snapshot.iter().try_for_each(|it| {
+                it.check(&catalog, &tables.read(), lowered.program.takes_a_sample())
+            });
             checked.map_err(|it| if lowered.outline.is_some() { conceal(it, None) } else { it })?;
             if !matches!(inputs.statement.command, Command::Explain { .. }) {
                 tables.note_query(match receiver {
@@ -245,6 +353,7 @@ impl Planning {
         );
         conversation.tables.promised_views = self.snapshot.as_ref().map(|it| it.views());
         conversation.tables.listings.clone_from(&self.listings);
+        conversation.tables.uploaded = self.inputs.statement.uploaded_files();
         Conversation { planning: Some(self), ..conversation }
     }
 }
@@ -252,7 +361,14 @@ impl Planning {
 impl Conversation {
     fn new(engine: Arc<Engine>, tables: Tables, user: &Identity) -> Self {
         let tables = TableServer::new(tables, user.clone());
-        Self { engine, occupant: Occupant::new(&user.name), tables, planning: None, rows: None }
+        Self {
+            engine,
+            occupant: Occupant::new(&user.name),
+            tables,
+            planning: None,
+            rows: None,
+            dependencies: None,
+        }
     }
 
     /// `finish` gets the result on the planning thread, once the sandbox is free again.
@@ -263,6 +379,7 @@ impl Conversation {
     ) -> Result<U> {
         let (engine, occupant) = (self.engine.clone(), self.occupant.clone());
         let turn = engine.sandboxes.turn(occupant.user()).await?;
+        let core = engine.sandboxes.cores.take(occupant.user()).await?;
         let _kill = KillOnDrop(occupant.clone());
         let conversing = async move {
             let encoded =
@@ -270,7 +387,7 @@ impl Conversation {
             let encoded = encoded.ok_or_else(|| occupant.reason().unwrap_or_else(abandoned))??;
             finish(decode(&encoded)?, &self.tables)
         };
-        engine.threads.finish(conversing).await
+        core.spend_on(engine.threads.finish(conversing)).await
     }
 
     /// Runs a query. Once it is heavy it is in the history, where it can be seen and cancelled.
@@ -339,6 +456,7 @@ impl Conversation {
         loop {
             match channel.receive()? {
                 (Report::Tables(question), _) => {
+                    self.dependencies.as_ref().inspect(|it| it.lock().note_question(&question));
                     let link = channel.clone();
                     let link = Arc::new(move |reply| match link.exchange(&reply)? {
                         Report::Tables(question) => Ok(question),
@@ -364,6 +482,7 @@ impl Conversation {
                 (Report::Rows(batch), size) => self.rows()?.push(batch.0, size).await?,
                 (Report::Done { encoded, assignments }, _) => {
                     self.planning.as_ref().inspect(|it| it.assignments.lock().extend(assignments));
+                    self.dependencies.as_ref().inspect(|it| it.lock().note_end(sent, &self.tables));
                     return Ok(encoded);
                 }
             }

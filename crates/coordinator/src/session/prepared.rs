@@ -22,6 +22,17 @@ pub(super) struct Prepared {
     declared: Vec<String>,
     /// A NULL for each parameter, once it has been prepared.
     pub parameters: Vec<Parameter>,
+    /// Tells it from an earlier one of its name, once it has been prepared.
+    key: u64,
+}
+
+/// A prepared query, as another coordinator needs it.
+#[derive(Serialize, Deserialize)]
+pub struct SavedQuery {
+    name: String,
+    sql: String,
+    declared: Vec<String>,
+    parameters: Vec<Parameter>,
 }
 
 /// `None` if the statement is neither of these.
@@ -55,7 +66,8 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
         K::EXECUTE => Command::Execute { name, arguments: list },
         _ => {
             let query = query_after(parser, piece)?;
-            let prepared = Box::new(Prepared { query, declared: list, parameters: Vec::new() });
+            let prepared =
+                Box::new(Prepared { query, declared: list, parameters: Vec::new(), key: 0 });
             Command::Prepare { name, prepared }
         }
     }))
@@ -86,8 +98,28 @@ impl Session {
         declared
             .resize(declared.len().max(prepared.query.parameter_count()), Parameter::null(None));
         (prepared.parameters, _) = self.describe_bound(&prepared.query, declared).await?;
-        self.prepared.insert(name, (prepared, charge));
+        self.prepared.insert(name, (Prepared { key: rand::random(), ..prepared }, charge));
         Ok("PREPARE")
+    }
+
+    /// The key of each, and a function that saves it.
+    pub fn prepared_queries(&self) -> impl Iterator<Item = (u64, impl Fn() -> SavedQuery)> {
+        self.prepared.iter().map(|(name, (it, _))| {
+            (it.key, || SavedQuery {
+                name: name.clone(),
+                sql: it.query.text.to_string(),
+                declared: it.declared.clone(),
+                parameters: it.parameters.clone(),
+            })
+        })
+    }
+
+    pub async fn restore_query(&mut self, saved: SavedQuery, key: u64) -> Result<()> {
+        let SavedQuery { name, sql, declared, parameters } = saved;
+        let query = self.parse(&sql).await?.pop().ok_or_else(|| no_statement(&name))?;
+        let charge = self.charge_moved_statement(name.len() + sql.len())?;
+        self.prepared.insert(name, (Prepared { query, declared, parameters, key }, charge));
+        Ok(())
     }
 
     /// Whether it is a query whose rows are those of the tables at its start, and no more than that.

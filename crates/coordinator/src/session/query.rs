@@ -35,14 +35,29 @@ impl Session {
     }
 
     /// All rows of a query that the session asks for itself. The history shows it under `text`.
-    pub(super) async fn rows_of(&self, sql: &str, text: &str) -> Result<Vec<RecordBatch>> {
+    /// It may read the table with the id `checked`, whatever the user's rights.
+    pub(super) async fn rows_of(
+        &self,
+        sql: &str,
+        text: &str,
+        checked: Option<i64>,
+    ) -> Result<Vec<RecordBatch>> {
         let query = self.parse(sql).await?.pop();
+<<<<<<< main
         let query = query.ok_or_else(|| Error::internal("a query is empty"))?;
         // No client gets these rows, so the transaction does not rest on them.
         let reads = self.tables().catalog().query_reads();
         let answer = self.query(&query, text, Vec::new()).await;
         self.tables().catalog().set_query_reads(reads);
         let (mut answer, mut batches) = (answer?, Vec::new());
+||||||| base
+        let query = query.ok_or_else(|| Error::internal("a query is empty"))?;
+        let (mut answer, mut batches) = (self.query(&query, text, Vec::new()).await?, Vec::new());
+=======
+        let mut query = query.ok_or_else(|| Error::internal("a query is empty"))?;
+        query.may_read = checked;
+        let (mut answer, mut batches) = (self.query(&query, text, Vec::new()).await?, Vec::new());
+>>>>>>> growth
         while let Some(batch) = answer.next(u64::MAX).await? {
             batches.push(batch);
         }
@@ -117,7 +132,8 @@ impl Session {
         };
         let analysis = self.interrupt.guard(draining).await;
         let Some(record) = record.or_else(|| source.take_record()) else { return analysis };
-        let recorded = record.end_answer(source.stop(), analysis.as_ref().err()).await;
+        let recorded =
+            record.end_answer(source.stop(), analysis.as_ref().err(), Some(&self.interrupt)).await;
         analysis.and_then(|analysis| recorded.map(|()| analysis))
     }
 
@@ -174,6 +190,9 @@ impl Session {
             APPLICATION.try_with(|it| *it).unwrap_or(self.variables.application_name());
         let record =
             Record::begin(&self.engine, application, &self.identity, text, recoverable).await?;
+        if recoverable && self.movable.is_some() {
+            record.owned.journal.begin();
+        }
         self.latest_query.set(record.id);
         self.activity.note_query(record.id);
         // From the record's beginning on, the driver tells files that were given up from lost ones.
@@ -206,6 +225,7 @@ impl Session {
         let viewer = Viewer {
             identity: self.identity.clone(),
             pid: self.activity.pid,
+            temporary_schema: self.temporary_schema.name.clone(),
             variables: self.variables.clone(),
             cursors: self.cursors.keys().cloned().collect(),
             times: self.start_times(),

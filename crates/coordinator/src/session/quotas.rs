@@ -32,7 +32,7 @@ const TIME_TO_FIND_ROOM: Duration = Duration::from_secs(30);
 type Setter = fn(&mut UserLimits, &str) -> Option<()>;
 
 /// Each with what it takes.
-const LIMITS: [(&str, &str, Setter); 8] = [
+const LIMITS: [(&str, &str, Setter); 9] = [
     ("pivotwell.max_connections", COUNT, |all, text| count(text).map(|to| all.connections = to)),
     ("pivotwell.max_running", COUNT, |all, text| count(text).map(|to| all.running = to as usize)),
     ("pivotwell.max_cursors", COUNT, |all, text| count(text).map(|to| all.cursors = to)),
@@ -41,6 +41,7 @@ const LIMITS: [(&str, &str, Setter); 8] = [
         text.parse().ok().map(|to| all.prepared_bytes = to)
     }),
     ("pivotwell.max_spool", SIZE, |all, text| text.parse().ok().map(|to| all.spool = to)),
+    ("pivotwell.max_stored", SIZE, |all, text| text.parse().ok().map(|to| all.stored = to)),
     ("pivotwell.max_scratch_percent", "a whole number from 1 to 100", |all, text| {
         count(text).filter(|to| *to <= 100).map(|to| all.scratch_percent = to as u8)
     }),
@@ -213,6 +214,15 @@ impl Account {
     pub fn charge_moved_cursor(self: &Arc<Self>, limits: &UserLimits) -> Result<Charge> {
         let cursors = limits.cursors.saturating_add(self.elsewhere().cursors);
         self.charge_cursor(0, &UserLimits { cursors, ..*limits })
+    }
+
+    pub fn charge_moved_statement(
+        self: &Arc<Self>,
+        bytes: usize,
+        limits: &UserLimits,
+    ) -> Result<Charge> {
+        let prepared = limits.prepared.saturating_add(self.elsewhere().prepared);
+        self.charge_prepared(bytes, &UserLimits { prepared, ..*limits })
     }
 
     pub fn charge_prepared(self: &Arc<Self>, bytes: usize, limits: &UserLimits) -> Result<Charge> {

@@ -1,6 +1,8 @@
 //! From a query's text to its plan, and to its rows if it needs no worker. All of this runs in a
 //! [sandbox](crate::sandbox).
 
+mod any_keys;
+mod modification;
 mod once;
 mod rounding;
 mod write;
@@ -14,25 +16,30 @@ use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
+use pivotwell_catalog::{FullNames, Principal, Reads, RelationKind, RoleId, conflict};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
-use pivotwell_dialect::{self as dialect, BaseType, SealedViews, SqlType, UsedViews, to_error};
+use pivotwell_dialect::{self as dialect, BaseType, SealedViews, SqlType, UsedRelations, to_error};
 use pivotwell_executor::compile::run_locally;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_runtime::numerics::Rounding;
 use pivotwell_sql::lower::{Lowered, lower};
 
+pub use self::any_keys::marker_of;
 use super::host::Host;
 use super::jobs::Report;
-use super::parameters::{self, Parameter, Purpose};
+use super::parameters::{self, Destination, Parameter, Purpose};
 use super::pg_catalog::{self, SET_CONFIG, Viewer};
+use super::resolver::Resolver;
 use super::statement::{Place, Statement, as_statement};
-use super::{access, transaction, views};
+use super::{access, views};
 use crate::pg_types::with_utc_offset;
 
 /// How often a statement is planned at most, if each time its files turn out to have more columns.
 const MOST_PLANS: usize = 32;
+
+/// How often its names are resolved at most, if each time they change before its tables are pinned.
+const MOST_RESOLUTIONS: usize = 1000;
 
 /// A query, with all that planning needs of its session.
 pub struct Request {
@@ -42,26 +49,42 @@ pub struct Request {
     pub viewer: Viewer,
     /// What was pinned last: a query, and those of its views.
     pub pinned: Vec<Parsed>,
+<<<<<<< main
     /// The names of those views.
     views: Vec<String>,
     /// The types of the columns that its rows are stored in, if it is an `INSERT`.
     stored_in: Vec<parameters::StoredColumn>,
+||||||| base
+    /// The types of the columns that its rows are stored in, if it is an `INSERT`.
+    stored_in: Vec<DataType>,
+=======
+    /// The full name and the id of each of their tables.
+    pinned_tables: Vec<(String, i64)>,
+    /// Where the rows of the query at hand go.
+    stored_in: Destination,
+    /// The id of the table that the query at hand changes.
+    target: Option<i64>,
+>>>>>>> growth
     /// What to tell the client of each parameter, if any had no type.
     inferred: Vec<Result<DataType>>,
     purpose: Purpose,
+    /// Set if the plan is to hold for [any keys](any_keys).
+    first_stand_in: Option<i64>,
 }
 
 /// A query that its user may run, with stand-ins for its views.
 struct Resolved {
     query: Box<ast::Query>,
-    views: UsedViews,
+    views: UsedRelations,
     named: pg_catalog::Named,
+    full_names: FullNames,
 }
 
 /// A query with its tables pinned.
 struct Pinned {
     query: Box<ast::Query>,
     views: SealedViews,
+    full_names: FullNames,
     state: SessionState,
 }
 
@@ -82,9 +105,33 @@ impl Request {
         parameters: Vec<Parameter>,
         viewer: Viewer,
     ) -> Self {
+<<<<<<< main
         let (pinned, views, stored_in, inferred) = Default::default();
+||||||| base
+        let (pinned, stored_in, inferred) = Default::default();
+=======
+        let (pinned, pinned_tables, stored_in, inferred) = Default::default();
+>>>>>>> growth
         let purpose = Purpose::Running;
+<<<<<<< main
         Self { host, statement, parameters, viewer, pinned, views, stored_in, inferred, purpose }
+||||||| base
+        Self { host, statement, parameters, viewer, pinned, stored_in, inferred, purpose }
+=======
+        Self {
+            host,
+            statement,
+            parameters,
+            viewer,
+            pinned,
+            pinned_tables,
+            stored_in,
+            target: None,
+            inferred,
+            purpose,
+            first_stand_in: None,
+        }
+>>>>>>> growth
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
@@ -115,16 +162,18 @@ impl Request {
     /// For a query that is not run now, and so lists no files. Its errors are for describing to find.
     pub async fn look_for_columns(mut self) -> Result<()> {
         match self.pin().await {
-            Ok(_) => self.host.tables.look_for_wanted_columns(&self.pinned),
+            Ok(_) => self.host.tables.look_for_wanted_columns(&self.pinned_tables, &self.pinned),
             Err(_) => Ok(()),
         }
     }
 
-    /// The columns of a view of this query, and those of the relations that it names.
-    pub async fn describe_view(mut self) -> Result<(SchemaRef, Reads)> {
-        let mut pinned = self.pin().await?;
-        let reads = pinned.views.reads(&pinned.state, &mut pinned.query).await?;
+    /// The columns of a view of this query, those of the relations that it names, and which those are.
+    pub async fn describe_view(mut self) -> Result<(SchemaRef, Reads, FullNames)> {
+        let pinned = self.pin().await?;
+        let mut reads = pinned.views.reads(&pinned.state).await?;
+        let (directory, stored) = (self.host.tables.directory()?, self.host.tables.views()?);
         // The types in a view's plan are provisional.
+<<<<<<< main
         let reads = reads.into_iter().map(|(name, schema)| {
             let stored = self.host.tables.view(&name)?;
             let schema = self.host.tables.with_untyped_as_null(&name, &schema);
@@ -132,6 +181,25 @@ impl Request {
         });
         let reads = reads.collect::<Result<_>>()?;
         Ok((self.plan(pinned).await?.schema, reads))
+||||||| base
+        let stored = self.host.tables.views()?;
+        let reads = reads.into_iter().map(|(name, schema)| {
+            let columns = views::columns_of(stored.get(&name).map_or(&schema, |it| &it.schema));
+            (name, columns)
+        });
+        Ok((self.plan(pinned).await?.schema, reads.collect()))
+=======
+        for name in pinned.full_names.values() {
+            if let RelationKind::View(links) = &directory.relation(name)?.kind {
+                reads.extend(
+                    stored.get(&links.body).map(|it| (name.to_string(), it.schema.clone())),
+                );
+            }
+        }
+        let reads = reads.into_iter().map(|(name, schema)| (name, views::columns_of(&schema)));
+        let full_names = pinned.full_names.clone();
+        Ok((self.plan(pinned).await?.schema, reads.collect(), full_names))
+>>>>>>> growth
     }
 
     /// Sends its rows to the coordinator, as fast as that takes them.
@@ -170,10 +238,7 @@ impl Request {
     /// Does what the coordinator will do for a definition. Its errors are for that to find.
     pub async fn rehearse(self) -> Result<()> {
         if let Ok(parsed @ Parsed::CreateExternalTable(_)) = self.statement.syntax() {
-            drop(
-                dialect::plan(&self.host.tables.state_for(std::slice::from_ref(&parsed))?, parsed)
-                    .await,
-            );
+            drop(dialect::plan(&self.host.tables.state_without_tables()?, parsed).await);
         }
         Ok(())
     }
@@ -202,15 +267,21 @@ impl Request {
             let before = tables.times_grown();
             let planned = plan(self).await;
             if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN) {
+<<<<<<< main
                 tables.look_for_columns(&self.pinned)?;
             } else if planned.as_ref().is_err_and(|it| {
                 [SqlState::UNDEFINED_FUNCTION, SqlState::DATATYPE_MISMATCH].contains(&it.state)
             }) {
                 // A column that has been empty may be waiting for its type.
                 tables.look_for_wanted_columns(&self.pinned)?;
+||||||| base
+                tables.look_for_columns(&self.pinned)?;
+=======
+                tables.look_for_columns(&self.pinned_tables)?;
+>>>>>>> growth
             } else if planned.is_ok() && !matches!(self.purpose, Purpose::Describing) {
                 // The optimizer may have dropped a scan, by types that its files would have changed.
-                tables.look_for_wanted_columns(&self.pinned)?;
+                tables.look_for_wanted_columns(&self.pinned_tables, &self.pinned)?;
             }
             if tables.times_grown() == before {
                 return planned;
@@ -231,6 +302,7 @@ impl Request {
 
     /// Also finds the types of the parameters that have none.
     async fn pin_query(&mut self, written: Box<ast::Query>) -> Result<Pinned> {
+<<<<<<< main
         let mut resolved = self.resolve(written.clone())?;
         // Rights, views and tables must be of one moment. Grants go by name, and pinning takes time.
         let state = loop {
@@ -242,6 +314,25 @@ impl Request {
             }
         };
         let Resolved { query, views, named } = resolved;
+||||||| base
+        let mut resolved = self.resolve(written.clone())?;
+        // Rights, views and tables must be of one moment. Grants go by name, and pinning takes time.
+        let state = loop {
+            let state = self.pin_tables(&mut resolved)?;
+            if self.viewer.identity.admin && resolved.views.queries().next().is_none() {
+                break state;
+            }
+            let Some(tables_are_current) = self.host.tables.look_again()? else { break state };
+            let before = std::mem::replace(&mut resolved, self.resolve(written.clone())?);
+            if tables_are_current && before.views == resolved.views {
+                break state;
+            }
+        };
+        let Resolved { query, views, named } = resolved;
+=======
+        let (Resolved { query, views, named, full_names }, state) =
+            self.resolve_and_pin(&written)?;
+>>>>>>> growth
         let mut state = access::confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
         if self.is_for_workers() && state.scalar_functions().contains_key(SET_CONFIG) {
@@ -262,33 +353,77 @@ impl Request {
             )
             .await?;
         }
-        Ok(Pinned { query, views, state })
+        Ok(Pinned { query, views, full_names, state })
     }
 
-    /// By the rights and the views that the coordinator has sent last.
-    fn resolve(&mut self, mut query: Box<ast::Query>) -> Result<Resolved> {
-        let (tables, users) = (&self.host.tables, self.host.tables.users()?);
-        self.viewer.identity = users.current(&self.viewer.identity)?;
-        access::check_reads(tables, &self.viewer.identity, &query)?;
-        if !self.viewer.variables.finds_public() {
-            access::check_qualified(&query)?;
+    /// Rights, views and rows must be of one moment, and pinning takes time. So if the directory has
+    /// changed meanwhile, the names are resolved again, and must mean the same.
+    fn resolve_and_pin(&mut self, written: &ast::Query) -> Result<(Resolved, SessionState)> {
+        let mut resolved = self.resolve(written)?;
+        for _ in 0..MOST_RESOLUTIONS {
+            let mut state = self.pin_tables(&mut resolved)?;
+            let needs_no_rights =
+                self.principal()?.is_admin && resolved.views.queries().next().is_none();
+            if !(needs_no_rights && state.is_some()) && self.host.tables.look_again()? {
+                let before = std::mem::replace(&mut resolved, self.resolve(written)?);
+                state.take_if(|_| before.views != resolved.views);
+            }
+            if let Some(state) = state {
+                return Ok((resolved, state));
+            }
         }
+<<<<<<< main
         transaction::check_views(&query, tables)?;
         let mut views =
             views::used_by(&mut query, &|name| tables.view(name), &users, &self.viewer.identity)?;
+||||||| base
+        if let Some(promised) = &self.viewer.promised_views {
+            transaction::check_views(&query, promised, &*tables.views()?)?;
+        }
+        let mut views =
+            views::used_by(&mut query, &*tables.views()?, &users, &self.viewer.identity)?;
+=======
+        Err(conflict("a table of this query"))
+    }
+
+    /// The user, by the directory that the coordinator has sent last.
+    fn principal(&self) -> Result<Principal> {
+        self.host.tables.directory()?.principal(&self.viewer.actor())
+    }
+
+    fn resolve(&mut self, written: &ast::Query) -> Result<Resolved> {
+        let (mut query, directory) = (Box::new(written.clone()), self.host.tables.directory()?);
+        self.viewer.identity = directory.users.current(&self.viewer.identity)?;
+        let reader = match self.principal()? {
+            user if self.statement.may_read.is_some() => {
+                directory.principal_beside(&user, RoleId::CLUSTER)
+            }
+            user => user,
+        };
+        let resolver =
+            Resolver::new(&self.host.tables, &reader, self.viewer.promised_views.as_ref())?;
+        resolver.target.set(self.target);
+        let (mut views, full_names) = resolver.run(&mut query)?;
+        if let Some(id) = self.statement.may_read
+            && !matches!(views.tables(true)[..], [(_, found)] if found == id)
+        {
+            return Err(conflict("the table of this statement"));
+        }
+>>>>>>> growth
         let mut named = pg_catalog::Named::default();
         if self.is_for_workers() {
             pg_catalog::fold_settings(&mut query);
         }
         pg_catalog::rewrite(&mut query, &mut named);
         views.queries().for_each(|(view, _)| pg_catalog::rewrite(view, &mut named));
-        Ok(Resolved { query, views, named })
+        Ok(Resolved { query, views, named, full_names })
     }
 
     fn is_for_workers(&self) -> bool {
         self.statement.place() != Some(Place::Coordinator)
     }
 
+<<<<<<< main
     fn pin_tables(&mut self, Resolved { query, views, .. }: &mut Resolved) -> Result<SessionState> {
         let (mut open, mut hidden) = (vec![as_statement(query.clone())], Vec::new());
         for (view, is_hidden) in views.queries() {
@@ -297,18 +432,48 @@ impl Request {
         let (tables, shown) = (&self.host.tables, open.len());
         self.views = views.names();
         self.pinned = open.into_iter().chain(hidden).collect();
+||||||| base
+    fn pin_tables(&mut self, Resolved { query, views, .. }: &mut Resolved) -> Result<SessionState> {
+        let (mut open, mut hidden) = (vec![as_statement(query.clone())], Vec::new());
+        for (view, is_hidden) in views.queries() {
+            if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
+        }
+        let (tables, shown) = (&self.host.tables, open.len());
+        self.pinned = open.into_iter().chain(hidden).collect();
+=======
+    /// `None` if a table has lost its name since it was resolved.
+    fn pin_tables(
+        &mut self,
+        Resolved { query, views, .. }: &mut Resolved,
+    ) -> Result<Option<SessionState>> {
+        let queries = [query].into_iter().chain(views.queries().map(|(view, _)| view));
+        self.pinned = queries.map(|it| as_statement(it.clone())).collect();
+        self.pinned_tables = views.tables(true);
+        let pin = |tables: &[_]| self.host.tables.state_for(tables, &self.pinned);
+>>>>>>> growth
         // An error is shown only if the tables that are not hidden have it by themselves.
-        tables.state_for(&self.pinned).map_err(|error| match self.pinned.split_at(shown) {
-            (_, []) => error,
-            (open, _) => tables.state_for(open).err().unwrap_or_else(|| conceal(error, None)),
+        pin(&self.pinned_tables).map_err(|error| match views.tables(false) {
+            open if open == self.pinned_tables => error,
+            open => pin(&open).err().unwrap_or_else(|| conceal(error, None)),
         })
     }
 
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {
         let (state, plan) = self.bind(pinned).await?;
         let written = (!self.parameters.is_empty()).then(|| plan.clone());
+<<<<<<< main
         let plan = dialect::print_vectors(plan, |_| true).map_err(to_error)?;
+||||||| base
+=======
+        let plan = match self.first_stand_in {
+            Some(first) => any_keys::hide_keys(plan, first)?,
+            None => plan,
+        };
+>>>>>>> growth
         let mut planned = self.optimize(state, plan)?;
+        if let Some(first) = self.first_stand_in {
+            planned.plan = any_keys::show_keys(planned.plan, first)?;
+        }
         if let Some(written) = written {
             planned.schema = parameters::mark_open_modifiers(&written, &planned.schema);
         }
@@ -318,7 +483,7 @@ impl Request {
     /// The plan as written, with the parameters' values in it.
     async fn bind(
         &self,
-        Pinned { mut query, views, state }: Pinned,
+        Pinned { mut query, views, state, .. }: Pinned,
     ) -> Result<(SessionState, LogicalPlan)> {
         parameters::bind(&mut query, &self.parameters, self.purpose)?;
         let plan = views.plan(&state, query).await?;

@@ -31,6 +31,12 @@ impl Session {
         self.resumable = true;
     }
 
+    /// Begins a statement whose time has run since its `query` began at another coordinator.
+    pub fn continue_statement(&self, query: QueryId) {
+        self.begin_statement();
+        self.interrupt.spend(self.engine.peers.age_of(query));
+    }
+
     /// The rest of the answer to one of this user's queries, after the rows of `from`. If the
     /// query has finished, there is no rest, and the answer has no columns either.
     ///
@@ -50,7 +56,7 @@ impl Session {
             if found.finished_at.is_some() {
                 return ending(&found, from.rows).map(|()| None);
             }
-            engine.peers.check_fitness()?;
+            engine.peers.check_takes_work().and_then(|()| engine.peers.check_fitness())?;
             let term = Term { query, epoch: found.takeovers };
             let cursor = account.charge_moved_cursor(&limits)?;
             interrupt.spend(engine.peers.age_of(query));

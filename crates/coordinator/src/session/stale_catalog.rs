@@ -1,17 +1,24 @@
 //! What still runs while the catalog may be old: only what an administrator needs to mend that.
 
-use datafusion::sql::parser::Statement as Parsed;
-use datafusion::sql::resolve::resolve_table_references;
-use datafusion::sql::sqlparser::ast;
 use pivotwell_catalog::Catalog;
-use pivotwell_dialect::to_error;
+use pivotwell_dialect::{table_name, written_relations};
 use pivotwell_protocol::{Error, Result};
+use pivotwell_sql::system::SYSTEM;
 
+use super::ddl::{Ddl, ObjectKind};
 use super::statement::{Command, Place};
+<<<<<<< main
 use super::{Session, Statement, pg_catalog};
+||||||| base
+use super::{Session, Statement};
+=======
+use super::variables::HAS_TEMPORARY;
+use super::{Session, Statement};
+>>>>>>> growth
 use crate::storage::Proof;
 
 /// The system tables that show the nodes as they are now.
+<<<<<<< main
 const OF_THE_NODES: [&str; 2] = ["system.workers", "system.coordinators"];
 /// The functions of `pg_catalog` that know nothing of tables, views or users.
 const OF_THE_SESSION: [&str; 17] = [
@@ -33,6 +40,11 @@ const OF_THE_SESSION: [&str; 17] = [
     "pg_is_in_recovery",
     "pg_client_encoding",
 ];
+||||||| base
+const OF_THE_NODES: [&str; 2] = ["system.workers", "system.coordinators"];
+=======
+const OF_THE_NODES: [&str; 2] = ["workers", "coordinators"];
+>>>>>>> growth
 
 impl Session {
     /// Fails if `statement` would rest on a catalog that is not known to be current. `None` if it
@@ -75,8 +87,9 @@ impl Session {
         use Command::*;
         Ok(match statement.command {
             Set { .. } | ResetAll | Show(_) | Transaction(_) | Nothing(_) | Maintenance(_) => true,
-            Fetch { .. } | Close(_) | Deallocate(_) | DiscardAll | Cancel(_) => true,
-            Query(_) | Define if self.identity.admin => {
+            Fetch { .. } | Close(_) | Deallocate(_) | Cancel(_) => true,
+            DiscardAll | DiscardTemporary => !self.variables.is_on(HAS_TEMPORARY),
+            Query(_) | Ddl(_) if self.identity.admin => {
                 let (catalog, statement) = (self.engine.catalog().clone(), statement.clone());
                 let asking =
                     async move { Ok(takes_nothing_from(&catalog, &statement) == Ok(true)) };
@@ -95,18 +108,31 @@ fn takes_nothing_from(catalog: &Catalog, statement: &Statement) -> Result<bool> 
     let is_empty = catalog.tables().is_empty() && catalog.views()?.is_empty() && is_new()?;
     Ok(match statement.place() {
         Some(Place::Coordinator) => {
+<<<<<<< main
             let (named, _) =
                 resolve_table_references(&statement.syntax()?, true).map_err(to_error)?;
             let mut called = pg_catalog::Named::default();
             pg_catalog::rewrite(&mut *statement.query()?, &mut called);
             named.iter().all(|name| OF_THE_NODES.contains(&&*name.to_string()))
                 && (is_empty || called.function_names().all(|it| OF_THE_SESSION.contains(&it)))
+||||||| base
+            let (named, _) =
+                resolve_table_references(&statement.syntax()?, true).map_err(to_error)?;
+            named.iter().all(|name| OF_THE_NODES.contains(&&*name.to_string()))
+=======
+            let shows_nodes = |(schema, name): (Option<String>, String)| {
+                schema.as_deref() == Some(SYSTEM) && OF_THE_NODES.contains(&&*name)
+            };
+            written_relations(statement.query()?)
+                .iter()
+                .all(|it| table_name(it).is_some_and(shows_nodes))
+>>>>>>> growth
         }
         Some(Place::Cluster) => is_empty,
         None => {
             is_empty
-                && matches!(statement.syntax()?,
-            Parsed::Statement(it) if matches!(*it, ast::Statement::Drop { if_exists: false, .. }))
+                && matches!(&statement.command, Command::Ddl(ddl)
+                    if matches!(&**ddl, Ddl::Drop(it) if it.kind == ObjectKind::Table && !it.if_exists))
         }
     })
 }

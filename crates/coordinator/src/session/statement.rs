@@ -3,28 +3,32 @@
 
 use std::sync::Arc;
 
-use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as Parsed;
-use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{self};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use pivotwell_dialect::{self as dialect, folded, to_error};
+use pivotwell_dialect::{self as dialect, folded};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState};
-use pivotwell_sql::system::SYSTEM;
 use serde::{Deserialize, Serialize};
 
 use super::copy_files::{Export, Load};
 use super::copy_out::CopyOptions;
+<<<<<<< main
 use super::endless::may_limit_joined_recursion;
+||||||| base
+=======
+use super::ddl::{self, Ddl};
+>>>>>>> growth
 use super::maintenance::Maintenance;
 use super::prepared::Prepared;
+use super::resolver::is_built_in;
 use super::script::{self, Piece};
 use super::transaction::Control;
-use super::views::{CreateView, Dependents};
-use super::{parameters, pg_catalog, users, utility};
+use super::vacuum::Vacuum;
+use super::views::CreateView;
+use super::{batch, parameters, pg_catalog, utility};
 
 const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
-    WHERE table_schema IN ('public', 'system') ORDER BY table_schema, table_name";
+    WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY table_schema, table_name";
 
 /// Holds no syntax tree, since it is made in a [sandbox](crate::sandbox).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +41,11 @@ pub struct Statement {
     parameter_count: usize,
     /// Whether it names a function that acts, such as `set_config`.
     pub(super) may_act: bool,
+    /// Set if its query is generated, to check the keys of the table with this id or to write it again.
+    /// The query may then read that table, whatever the user's rights, and no other.
+    pub(super) may_read: Option<i64>,
+    /// Set if it inserts one row, and can be part of a [`batch`]: how many times that row is repeated.
+    pub(super) batched_rows: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,14 +55,20 @@ pub(super) enum Command {
         place: Place,
         analyze: bool,
     },
-    /// Creates, drops or alters a table.
-    Define,
-    /// Creates a stored table, or inserts into one.
-    Write,
+    CreateExternal,
+    /// `ALTER TABLE … SET (…)`.
+    SetStatistics,
+    /// `ALTER TABLE` for columns and keys, which writes the table again.
+    AlterColumns,
+    /// Creates a stored table, or changes the rows of one.
+    Write {
+        returns: bool,
+    },
     Maintenance(Maintenance),
     Cancel(QueryId),
     Analyze,
-    Users(users::UserCommand),
+    Vacuum(Vacuum),
+    Ddl(Box<Ddl>),
     /// With no value, it resets.
     Set {
         name: String,
@@ -67,11 +82,6 @@ pub(super) enum Command {
     Export(Box<Export>),
     Load(Box<Load>),
     CreateView(Box<CreateView>),
-    DropViews {
-        names: Vec<String>,
-        if_exists: bool,
-        dependents: Dependents,
-    },
     Prepare {
         name: String,
         prepared: Box<Prepared>,
@@ -96,6 +106,7 @@ pub(super) enum Command {
     Close(Option<String>),
     Deallocate(Option<String>),
     DiscardAll,
+    DiscardTemporary,
     /// Has nothing to do here, but for answering with this tag.
     Nothing(String),
 }
@@ -142,6 +153,8 @@ impl Statement {
             command,
             parameter_count,
             may_act,
+            may_read: None,
+            batched_rows: None,
         }
     }
 
@@ -168,18 +181,38 @@ impl Statement {
                 command,
                 parameter_count: 0,
                 may_act: false,
+                may_read: None,
+                batched_rows: None,
             });
         }
-        if let Some(command) = users::parse(&piece.tokens)? {
-            // Its text may hold a password.
-            let (text, command) = (command.tag().into(), Command::Users(command));
-            return Ok(Self { text, offset: None, command, parameter_count: 0, may_act: false });
+        if let Some(command) = Ddl::parse(&piece.tokens)? {
+            let may_hold_password = matches!(command, Ddl::Users(_));
+            let text = if may_hold_password { command.tag().into() } else { piece.text.into() };
+            let command = Command::Ddl(command.into());
+            return Ok(Self {
+                text,
+                offset: None,
+                command,
+                parameter_count: 0,
+                may_act: false,
+                may_read: None,
+                batched_rows: None,
+            });
         }
-        let command = match utility::parse(&piece)? {
-            Some(command) => command,
-            None => classify(syntax(piece.text)?)?.ok_or_else(|| unsupported(&piece.tokens))?,
-        };
-        Ok(Self::new(&piece, command))
+        if let Some(command) = utility::parse(&piece)? {
+            return Ok(Self::new(&piece, command));
+        }
+        let mut parsed = syntax(piece.text)?;
+        let is_one_row = batch::inserts_one_row(&mut parsed);
+        let own = Self::new(&piece, classify(parsed)?.ok_or_else(|| unsupported(&piece.tokens))?);
+        Ok(Self {
+            batched_rows: (is_one_row && own.parameter_count > 0 && !own.may_act).then_some(1),
+            ..own
+        })
+    }
+
+    pub fn can_be_batched(&self) -> bool {
+        self.batched_rows.is_some()
     }
 
     pub fn parameter_count(&self) -> usize {
@@ -198,7 +231,12 @@ impl Statement {
         use Command::*;
         matches!(
             self.command,
-            Query(_) | Explain { .. } | Show(_) | Fetch { skip: false, .. } | Execute { .. }
+            Query(_)
+                | Explain { .. }
+                | Show(_)
+                | Fetch { skip: false, .. }
+                | Execute { .. }
+                | Write { returns: true }
         )
     }
 
@@ -217,16 +255,14 @@ impl Statement {
     }
 
     pub(super) fn syntax(&self) -> Result<Parsed> {
-        syntax(&self.text)
+        let mut parsed = syntax(&self.text)?;
+        batch::repeat_row(&mut parsed, self.batched_rows.unwrap_or(1), self.parameter_count);
+        Ok(parsed)
     }
 }
 
 pub(super) fn as_statement(query: Box<ast::Query>) -> Parsed {
     Parsed::Statement(Box::new(ast::Statement::Query(query)))
-}
-
-pub(super) fn is_system_table(table: &TableReference) -> bool {
-    table.schema() == Some(SYSTEM) || pg_catalog::has(table)
 }
 
 fn syntax(text: &str) -> Result<Parsed> {
@@ -255,27 +291,48 @@ fn query_in(parsed: Parsed) -> Option<Box<ast::Query>> {
 fn classify(parsed: Parsed) -> Result<Option<Command>> {
     use ast::Statement::*;
     let statement = match &parsed {
-        Parsed::CreateExternalTable(_) => return Ok(Some(Command::Define)),
+        Parsed::CreateExternalTable(_) => return Ok(Some(Command::CreateExternal)),
         Parsed::Explain(explain) => {
             let analyze = explain.options.analyze;
-            return Ok(place(parsed)?.map(|place| Command::Explain { place, analyze }));
+            return Ok(place(parsed).map(|place| Command::Explain { place, analyze }));
         }
         Parsed::Statement(statement) => statement,
         _ => return Ok(None),
     };
-    Ok(match &**statement {
-        Query(_) => place(parsed)?.map(Command::Query),
+    Ok(match dialect::change_after_with(statement).map_or(&**statement, |(_, change)| change) {
+        Query(_) => place(parsed).map(Command::Query),
         Declare { stmts } => match &stmts[..] {
             [ast::Declare { names, hold, .. }] if names.len() == 1 => {
                 let (name, hold) = (folded(&names[0]), *hold == Some(true));
-                place(parsed)?.map(|place| Command::Declare { name, place, hold })
+                place(parsed).map(|place| Command::Declare { name, place, hold })
             }
             _ => None,
         },
+<<<<<<< main
         Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) | CreateIndex(_) => {
             Some(Command::Define)
         }
         CreateTable(_) | Insert(_) => Some(Command::Write),
+||||||| base
+        Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) => Some(Command::Define),
+        CreateTable(_) | Insert(_) => Some(Command::Write),
+=======
+        Drop { object_type, names, if_exists, cascade, restrict, .. } => {
+            let drop = ddl::Drop::of(*object_type, names, *if_exists, (*cascade, *restrict))?;
+            drop.map(|it| Command::Ddl(Ddl::Drop(it).into()))
+        }
+        AlterTable(alter) => Some(match alter.operations[..] {
+            [ast::AlterTableOperation::SetOptionsParens { .. }, ..] => Command::SetStatistics,
+            _ => Command::AlterColumns,
+        }),
+        CreateTable(_) => Some(Command::Write { returns: false }),
+        Insert(ast::Insert { returning, .. })
+        | Update(ast::Update { returning, .. })
+        | Delete(ast::Delete { returning, .. }) => {
+            Some(Command::Write { returns: returning.is_some() })
+        }
+        Merge(merge) => Some(Command::Write { returns: merge.output.is_some() }),
+>>>>>>> growth
         Analyze(_) => Some(Command::Analyze),
         Close { cursor: ast::CloseCursor::All } => Some(Command::Close(None)),
         Close { cursor: ast::CloseCursor::Specific { name } } => {
@@ -285,12 +342,14 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
             Some(Command::Deallocate(Some(folded(name)).filter(|name| name != "all")))
         }
         Discard { object_type: ast::DiscardObject::ALL } => Some(Command::DiscardAll),
+        Discard { object_type: ast::DiscardObject::TEMP } => Some(Command::DiscardTemporary),
         Discard { .. } => Some(Command::Nothing("DISCARD".into())),
         _ => None,
     })
 }
 
 /// `None` if there is no query in it.
+<<<<<<< main
 fn place(parsed: Parsed) -> Result<Option<Place>> {
     let Some(mut query) = query_in(parsed) else { return Ok(None) };
     // DataFusion takes some tables for `WITH` queries of the same name. Planning reports any error.
@@ -306,6 +365,27 @@ fn place(parsed: Parsed) -> Result<Option<Place>> {
     };
     let local = tables.iter().all(|table| is_system_table(table) || (browses && is_series(table)));
     Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
+||||||| base
+fn place(parsed: Parsed) -> Result<Option<Place>> {
+    let Some(mut query) = query_in(parsed) else { return Ok(None) };
+    // DataFusion takes some tables for `WITH` queries of the same name. Planning reports any error.
+    let _ = dialect::name_with_queries_in(&mut query);
+    let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
+    let browses = tables.iter().any(pg_catalog::has);
+    let is_series = |it: &TableReference| matches!(it.table(), "generate_series" | "unnest");
+    let local = tables.iter().all(|table| is_system_table(table) || (browses && is_series(table)));
+    Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
+=======
+fn place(parsed: Parsed) -> Option<Place> {
+    let named = dialect::written_relations(query_in(parsed)?);
+    let named = Vec::from_iter(named.iter().map(|it| dialect::table_name(it).unwrap_or_default()));
+    let browses = named.iter().any(|(schema, name)| pg_catalog::has(schema.as_deref(), name));
+    let local = named.iter().all(|(schema, name)| {
+        is_built_in(schema.as_deref(), name)
+            || browses && matches!(&**name, "generate_series" | "unnest")
+    });
+    Some(if local { Place::Coordinator } else { Place::Cluster })
+>>>>>>> growth
 }
 
 fn unsupported(tokens: &[Token]) -> Error {
@@ -317,8 +397,8 @@ fn unsupported(tokens: &[Token]) -> Error {
     };
     Error::unsupported(what).with_hint(
         "Pivotwell queries Parquet files in place, with \
-         CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '/path/', and stores the rows of \
-         CREATE TABLE and INSERT, which never change.",
+         CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '/path/', and stores tables that \
+         CREATE TABLE makes, and INSERT, UPDATE, DELETE and MERGE change.",
     )
 }
 

@@ -12,6 +12,7 @@ mod drivers;
 mod log;
 mod modes;
 mod remaking;
+mod saved;
 mod snapshot;
 mod uncommitted;
 
@@ -30,7 +31,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::drivers::Aside;
 pub use self::modes::{Control, Isolation, Modes};
-pub use self::snapshot::{Snapshot, check_views};
+pub use self::saved::{SavedTransaction, lost_in_a_move};
+pub use self::snapshot::Snapshot;
 use self::uncommitted::UncommittedWrites;
 use super::pg_catalog::Assignment;
 use super::statement::Command;
@@ -48,14 +50,29 @@ pub struct Transaction {
     tables: Tables,
     /// They keep its files from being deleted.
     pub(super) writes: Vec<Arc<Write>>,
+    /// Whether its one statement may leave its rows to be [gathered](super::gathering), and then those rows.
+    pub(super) may_gather: bool,
+    pub(super) computed: Option<super::gathering::ComputedRows>,
+    /// The row in the history of a statement whose group has failed. Its next try goes on with it.
+    pub(super) ungathered: Option<super::history::Record>,
     recipes: Vec<Arc<remaking::Recipe>>,
     uncommitted: UncommittedWrites,
     /// An answer that is read later sets it too.
     failed: Arc<AtomicBool>,
     /// It stands for a block that has ended with an earlier session.
     is_lost: bool,
+<<<<<<< main
     /// The id by which a driver knows the block. See [`Session::begin_for_driver`].
     drivers_id: Option<u64>,
+||||||| base
+    /// See [`Session::leave_block_to_driver`].
+    is_lenient: bool,
+=======
+    /// What it has left behind at an earlier coordinator.
+    loss: Option<saved::Loss>,
+    /// See [`Session::leave_block_to_driver`].
+    is_lenient: bool,
+>>>>>>> growth
     /// Whatever ends it begins the next.
     is_chained: bool,
     /// What the variables become when it commits.
@@ -289,6 +306,7 @@ impl Session {
 
     /// Fails unless `statement` may run now. `None` stands for one that has begun already.
     pub fn check_usable(&self, statement: Option<&Statement>) -> Result<()> {
+        statement.map_or(Ok(()), |it| self.check_nothing_lost(it))?;
         let may_run = |command: &Command| {
             command.leaves_a_failed_block()
                 || command.is_for_everyone() && self.has_nothing_to_protect()
@@ -477,7 +495,7 @@ impl Session {
 
     /// An open transaction keeps its modes.
     pub(super) fn reset_all(&mut self) -> &'static str {
-        self.variables = self.at_startup.clone().within(self.variables.transaction);
+        self.variables = self.at_startup.clone().keeping_state_of(&self.variables);
         if let Some(transaction) = &mut self.transaction {
             transaction.on_commit = self.variables.clone();
         }
@@ -527,12 +545,6 @@ impl Session {
             let message = "cannot change or write anything in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message)
                 .with_hint("See transaction_read_only and default_transaction_read_only."));
-        }
-        if command.writes()
-            && !matches!(command, Command::Users(_))
-            && !self.variables.finds_public()
-        {
-            return Err(Error::unsupported("changing a table while search_path leaves out public"));
         }
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
         transaction.needs_admin |= self.identity.admin && !command.is_for_everyone();
@@ -604,11 +616,21 @@ impl Session {
                 times: StartTimes::default(),
                 tables: self.engine.tables.begin(Scope::Several),
                 writes: Vec::new(),
+                may_gather: false,
+                computed: None,
+                ungathered: None,
                 recipes: Vec::new(),
                 uncommitted: UncommittedWrites::new(self.engine.clone()),
                 failed: Arc::default(),
                 is_lost: false,
+<<<<<<< main
                 drivers_id: None,
+||||||| base
+                is_lenient: false,
+=======
+                loss: None,
+                is_lenient: false,
+>>>>>>> growth
                 is_chained: false,
                 on_commit: self.variables.clone(),
                 start: self.mark(),

@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::script::Piece;
 use super::statement::{Command, Statement};
 use super::transaction::Control;
-use super::{copy_out, prepared, views};
+use super::{copy_out, prepared, search_path, views};
 
 /// `None` if the statement is none of these.
 pub fn parse(piece: &Piece) -> Result<Option<Command>> {
@@ -25,8 +25,9 @@ pub fn parse(piece: &Piece) -> Result<Option<Command>> {
     let rule: Rule = match &*verb.value.to_uppercase() {
         "CANCEL" => super::cancel::parse,
         "COPY" => copy_out::parse,
-        "CREATE" | "DROP" => views::parse,
+        "CREATE" => views::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
+        "VACUUM" => super::vacuum::parse,
         "UNLISTEN" => |parser, _| unlisten(parser).map(Some),
         "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END"
         | "ROLLBACK" | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),
@@ -80,7 +81,7 @@ fn set(parser: &mut Parser) -> Result<Command> {
     if parser.peek_token() == Token::EOF {
         return parser.expected("a value", parser.peek_token()).map_err(syntax);
     }
-    let mut value = String::new();
+    let (mut items, mut value) = (Vec::new(), String::new());
     loop {
         // `1 000` is not 1000.
         if value.ends_with(|it: char| it.is_ascii_digit())
@@ -89,8 +90,12 @@ fn set(parser: &mut Parser) -> Result<Command> {
             return parser.expected("the end of the value", parser.peek_token()).map_err(syntax);
         }
         match parser.next_token().token {
-            Token::EOF => return Ok(Command::Set { name, value: Some(value), local }),
-            Token::Comma => value += ", ",
+            Token::EOF => {
+                items.push(value);
+                let value = Some(search_path::value_of_list(&name, &items));
+                return Ok(Command::Set { name, value, local });
+            }
+            Token::Comma => items.push(std::mem::take(&mut value)),
             other => value += &text_of(other)?,
         }
     }

@@ -9,10 +9,14 @@ use std::time::Duration;
 use arrow::datatypes::DataType;
 use derive_more::{Display, FromStr};
 use pivotwell_calendar::Zone;
-use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
+use pivotwell_catalog::Actor;
+use pivotwell_protocol::{
+    Bytes, Error, Identity, JoinOrder, JoinStrategy, Result, Settings, SqlState,
+};
 use pivotwell_runtime::numerics::{USUAL_DECIMAL, WIDE_DECIMAL};
 use serde::{Deserialize, Serialize};
 
+use super::search_path;
 use super::transaction::{Isolation, Modes, no_transaction};
 
 /// Drivers choose their behavior by the number at its start.
@@ -23,6 +27,17 @@ const LONGEST_VALUE_BYTES: usize = 8 << 10;
 /// parameters. On, it lets that driver write. Turn it on for a program that uses neither.
 /// See journal/bugs/k74-a-batch-without-parameters-runs-once.md.
 pub const JDBC_WRITES: &str = "pivotwell.arrow_jdbc_writes";
+
+/// Off by default, since Arrow's JDBC driver cuts numbers and shifts timestamps without an error. On,
+/// it lets that driver bind them. Turn it on for a program that binds each number in its column's
+/// type, and timestamps in whole milliseconds from a JVM on UTC.
+/// See journal/bugs/k81-jdbc-converts-values.md.
+pub const JDBC_CONVERSIONS: &str = "pivotwell.arrow_jdbc_conversions";
+
+/// The session sets it. As a variable it is rolled back with a transaction, and it follows a client of
+/// Flight SQL to another coordinator, where it shows that the client's temporary tables are lost.
+pub const HAS_TEMPORARY: &str = "pivotwell.has_temporary_tables";
+pub const ROLE: &str = "role";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Variables {
@@ -36,6 +51,8 @@ pub struct Variables {
     pub transaction: Option<Modes>,
     default_modes: Modes,
     time_zone: Option<String>,
+    /// The `DateStyle` is `DMY`.
+    day_first: bool,
     /// As of the login.
     admin: bool,
     remembered: BTreeMap<String, String>,
@@ -156,7 +173,7 @@ const VARIABLES: &[Variable] = &[
     ),
     typed(
         "pivotwell.join_strategy",
-        "auto, broadcast or shuffle",
+        "auto, broadcast, shuffle or in_place",
         |all, text| text.parse::<JoinStrategy>().ok().map(|to| all.settings.join_strategy = to),
         |all| all.settings.join_strategy.to_string(),
     ),
@@ -165,6 +182,12 @@ const VARIABLES: &[Variable] = &[
         "auto or written",
         |all, text| text.parse::<JoinOrder>().ok().map(|to| all.settings.join_order = to),
         |all| all.settings.join_order.to_string(),
+    ),
+    typed(
+        "pivotwell.single_task",
+        "auto, on or off",
+        |all, text| text.parse().ok().map(|to| all.settings.single_task = to),
+        |all| all.settings.single_task.to_string(),
     ),
     typed(
         "pivotwell.pivot_chaos",
@@ -193,6 +216,9 @@ const VARIABLES: &[Variable] = &[
         |all, text| Zone::of_setting(text).map(|zone| all.time_zone = Some(zone.name().into())),
         |all| all.time_zone().name().into(),
     ),
+    typed("DateStyle", "ISO, with MDY or DMY", set_date_style, |all| {
+        if all.day_first { "ISO, DMY" } else { "ISO, MDY" }.into()
+    }),
     typed(
         "is_superuser",
         "only the value that it has",
@@ -236,15 +262,19 @@ const VARIABLES: &[Variable] = &[
         |all| show_switch(all.modes().deferrable),
     ),
     remembered(JDBC_WRITES, "off", SWITCH),
+    remembered(JDBC_CONVERSIONS, "off", SWITCH),
     remembered("application_name", "", ANY),
     // A schema that does not exist is passed over, as in PostgreSQL.
     remembered(
-        "search_path",
-        "public",
-        ("no schema with tables but public and pg_catalog", |path| {
-            schemas(path).all(|schema| !matches!(schema, "system" | "information_schema"))
+        search_path::NAME,
+        search_path::DEFAULT,
+        ("a list of schemas, without system and information_schema", |path| {
+            let is_allowed = |it: &String| !matches!(&**it, "system" | "information_schema");
+            search_path::schemas(path).is_some_and(|all| all.iter().all(is_allowed))
         }),
     ),
+    remembered(ROLE, "none", ANY),
+    remembered(HAS_TEMPORARY, "off", SWITCH),
     // Each of these asks for the shortest text that is exact.
     remembered("extra_float_digits", "1", ("1, 2 or 3", |it| matches!(it, "1" | "2" | "3"))),
     remembered("idle_in_transaction_session_timeout", "0", NO_TIMEOUT),
@@ -283,7 +313,6 @@ const VARIABLES: &[Variable] = &[
     fixed("transform_null_equals", "off", &["false"]),
     fixed("bytea_output", "hex", &[]),
     fixed("client_encoding", "UTF8", &["utf-8", "'utf-8'", "'utf8'", "unicode", "sql_ascii"]),
-    fixed("DateStyle", "ISO, MDY", &["iso", "mdy", "iso,mdy", "mdy, iso", "iso, us"]),
     fixed("default_table_access_method", "heap", &[]),
     fixed("default_tablespace", "", &[]),
     fixed("integer_datetimes", "on", &[]),
@@ -295,6 +324,22 @@ const VARIABLES: &[Variable] = &[
     fixed("server_version_num", "160000", &[]),
     fixed("standard_conforming_strings", "on", &["true"]),
 ];
+
+/// Dates are always printed in ISO's form. A style that names no order keeps the session's.
+fn set_date_style(all: &mut Variables, text: &str) -> Option<()> {
+    let words = text.split(',').map(str::trim).filter(|it| *it != "iso");
+    let orders = words.map(|word| match word {
+        "dmy" | "euro" | "european" => Some(true),
+        "mdy" | "us" | "noneuro" | "noneuropean" => Some(false),
+        _ => None,
+    });
+    match orders.collect::<Option<Vec<_>>>()?[..] {
+        [] => {}
+        [day_first] => all.day_first = day_first,
+        _ => return None,
+    }
+    Some(())
+}
 
 /// Those whose values clients expect to be told without asking.
 const REPORTED: [&str; 11] = [
@@ -311,7 +356,43 @@ const REPORTED: [&str; 11] = [
     "TimeZone",
 ];
 
+/// Variables in a form that other builds can read.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "NamedVariables", try_from = "NamedVariables")]
+pub struct SavedVariables(pub Variables);
+
+#[derive(Serialize, Deserialize)]
+struct NamedVariables {
+    admin: bool,
+    /// Those that differ from the built-in defaults.
+    values: Vec<(String, String)>,
+    transaction: Option<Modes>,
+}
+
+impl From<SavedVariables> for NamedVariables {
+    fn from(SavedVariables(all): SavedVariables) -> Self {
+        let Variables { admin, transaction, .. } = all;
+        Self {
+            admin,
+            values: all.changed_since(&Variables { admin, ..Variables::default() }),
+            transaction,
+        }
+    }
+}
+
+impl TryFrom<NamedVariables> for SavedVariables {
+    type Error = Error;
+
+    fn try_from(named: NamedVariables) -> Result<Self> {
+        Ok(Self(Variables::at_startup(named.admin, named.values)?.within(named.transaction)))
+    }
+}
+
 impl Variables {
+    pub fn saved(&self) -> SavedVariables {
+        SavedVariables(self.clone())
+    }
+
     pub fn at_startup(admin: bool, settings: Vec<(String, String)>) -> Result<Self> {
         let mut variables = Self { admin, ..Self::default() };
         for (name, value) in settings {
@@ -367,10 +448,28 @@ impl Variables {
         Self { transaction, ..self }
     }
 
-    /// Whether a bare name finds the tables of `public`.
-    pub fn finds_public(&self) -> bool {
-        let path = self.remembered.get("search_path");
-        path.is_none_or(|path| schemas(&path.to_lowercase()).any(|schema| schema == "public"))
+    pub fn actor(&self, identity: &Identity, temporary_schema: &str) -> Actor {
+        let path =
+            self.remembered.get(search_path::NAME).map_or(search_path::DEFAULT, String::as_str);
+        Actor {
+            identity: identity.clone(),
+            role: self.remembered.get(ROLE).filter(|it| *it != "none").cloned(),
+            search_path: search_path::schemas(path).unwrap_or_default(),
+            temporary_schema: Some(temporary_schema.into()),
+            has_temporary_relations: self.is_on(HAS_TEMPORARY),
+        }
+    }
+
+    /// These variables, but for the two that `RESET ALL` leaves as they are `now`.
+    pub fn keeping_state_of(mut self, now: &Self) -> Self {
+        let kept =
+            [ROLE, HAS_TEMPORARY].into_iter().filter_map(|it| now.remembered.get_key_value(it));
+        self.remembered.extend(kept.map(|(name, value)| (name.clone(), value.clone())));
+        self.within(now.transaction)
+    }
+
+    pub fn is_on(&self, name: &str) -> bool {
+        self.remembered.get(name).and_then(|it| switch(&it.trim().to_lowercase())) == Some(true)
     }
 
     /// The variable's proper name, and its value in a form that [`Self::set`] reads back.
@@ -389,9 +488,12 @@ impl Variables {
         lasting.map(|((name, value), _)| (name.into(), value)).collect()
     }
 
+    pub fn allows_jdbc_conversions(&self) -> bool {
+        self.is_on(JDBC_CONVERSIONS)
+    }
+
     pub fn allows_jdbc_writes(&self) -> bool {
-        self.remembered.get(JDBC_WRITES).and_then(|it| switch(&it.trim().to_lowercase()))
-            == Some(true)
+        self.is_on(JDBC_WRITES)
     }
 
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, String)> {
@@ -403,7 +505,9 @@ impl Variables {
     }
 
     pub fn time_zone(&self) -> Zone {
-        self.time_zone.as_deref().and_then(Zone::named).unwrap_or_default()
+        let mut zone = self.time_zone.as_deref().and_then(Zone::named).unwrap_or_default();
+        zone.day_first = self.day_first;
+        zone
     }
 
     pub fn wants_notices(&self) -> bool {
@@ -425,10 +529,6 @@ impl Variables {
         };
         (name, value)
     }
-}
-
-fn schemas(path: &str) -> impl Iterator<Item = &str> {
-    path.split(',').map(|schema| schema.trim().trim_matches('"'))
 }
 
 pub fn is_variable(name: &str) -> bool {

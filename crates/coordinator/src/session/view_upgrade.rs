@@ -15,11 +15,18 @@ use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::sql::sqlparser::ast::{Query, SelectItem, SetExpr, TableFactor};
 use itertools::Itertools;
-use pivotwell_catalog::{Catalog, Reads, View};
+use pivotwell_catalog::{Catalog, QualifiedName, Reads, RelationKind, View};
 use pivotwell_dialect::{self as dialect, quote_identifier};
 use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, Result};
 
+<<<<<<< main
+||||||| base
+use super::Statement;
+=======
+use super::Statement;
+use super::resolver::is_built_in;
+>>>>>>> growth
 use super::views::columns_of;
 use super::{Statement, pg_catalog};
 
@@ -53,6 +60,7 @@ impl ViewUpgrades {
 }
 
 pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
+<<<<<<< main
     let views = catalog.views()?;
     let schema_of = |name: &String| match catalog.table(name) {
         Some(table) => Some(Rules::left_out(&table.definition.schema)),
@@ -63,10 +71,54 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         Vec::from_iter(names.filter_map(|it| Some((schema_of(&it)?, it))))
     };
     for view in views.values() {
+||||||| base
+    let views = catalog.views()?;
+    let schema_of = |name: &String| match catalog.table(name) {
+        Some(table) => Some(Rules::left_out(&table.definition.schema)),
+        None => views.get(name).map(|view| view.schema.clone()),
+    };
+    for view in views.values() {
+=======
+    let (directory, views) = (catalog.directory()?, catalog.views()?);
+    // Only administrators had views then.
+    for entry in directory.relations().filter(|it| directory.principal_of(it.owner).is_admin) {
+        let RelationKind::View(links) = &entry.kind else { continue };
+        let Some(view) = views.get(&links.body).filter(|_| links.records_no_schemas()) else {
+            continue;
+        };
+        let schema_of = |name: &String| {
+            let relation = directory.referenced(links, &in_public(name).to_string())?;
+            match &relation.kind {
+                RelationKind::View(inner) => views.get(&inner.body).map(|view| view.schema.clone()),
+                _ => catalog
+                    .table(&directory.name_of(relation).to_string())
+                    .map(|it| Rules::left_out(&it.definition.schema)),
+            }
+        };
+        let named = |sql: &str| {
+            Vec::from_iter(
+                dialect::relations_of_view(sql)
+                    .unwrap_or_default()
+                    .iter()
+                    .filter(|it| !is_built_in(None, it))
+                    .map(|it| in_public(it)),
+            )
+        };
+        let is_bound = || named(&view.query).iter().all(|it| links.has_reference_to(it));
+>>>>>>> growth
         let is_held_by_name = is_held_by_names_of_then(view);
+<<<<<<< main
         let is_first_upgrade = is_held_by_name || view.reads.is_empty();
         let is_read_otherwise = !view.query.starts_with(UP_TO_DATE);
         if !(is_first_upgrade || is_read_otherwise) {
+||||||| base
+        if !(is_held_by_name || view.reads.is_empty()) {
+=======
+        if !(is_held_by_name || view.reads.is_empty()) {
+            if !is_bound() {
+                catalog.record_reads(&directory.name_of(entry), view, view, &named(&view.query))?;
+            }
+>>>>>>> growth
             continue;
         }
         let written = relations_of(&view.query);
@@ -87,9 +139,10 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         let (definition, mut query) = (lowered(&view.definition), lowered(&view.query));
         let relations = relations_of(&query);
         let reads: Reads = match view.reads.is_empty() {
-            true => {
-                relations.iter().map(|(schema, name)| (name.clone(), columns_of(schema))).collect()
-            }
+            true => relations
+                .iter()
+                .map(|(schema, name)| (in_public(name).to_string(), columns_of(schema)))
+                .collect(),
             false => view.reads.clone(),
         };
         let held = match is_held_by_name {
@@ -105,12 +158,14 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         }
         query = respelled.map_or(query, |sql| format!("{UP_TO_DATE}{sql}"));
         if reads != view.reads || query != view.query {
-            catalog.record_reads(view, &query, &reads)?;
+            let (named, upgraded) = (named(&query), View { query, reads, ..view.clone() });
+            catalog.record_reads(&directory.name_of(entry), view, &upgraded, &named)?;
         }
     }
     Ok(())
 }
 
+<<<<<<< main
 fn parse(sql: &str) -> Option<Box<Query>> {
     Statement::parse_all(sql).ok()?.pop()?.query().ok()
 }
@@ -162,6 +217,11 @@ fn held_to(view: &View, definition: &str, names: &[String]) -> String {
 fn all_named(given: Vec<Option<String>>) -> Vec<String> {
     let named = |(at, name): (usize, Option<_>)| name.unwrap_or_else(|| format!("__added {at}"));
     given.into_iter().enumerate().map(named).collect()
+||||||| base
+=======
+fn in_public(name: &str) -> QualifiedName {
+    QualifiedName::new(dialect::SCHEMA, name)
+>>>>>>> growth
 }
 
 /// Only those do not say in which time zone they were written.
@@ -230,7 +290,7 @@ async fn names_now(
 ) -> Result<Vec<String>> {
     let state = dialect::session_state();
     for (schema, name) in relations {
-        let read = reads.get(&name).into_iter().flatten();
+        let read = reads.get(&in_public(&name).to_string()).into_iter().flatten();
         let fields = read.map(|(column, _)| schema.field_with_name(column).cloned());
         let fields: Vec<_> = fields.try_collect().map_err(Error::internal)?;
         let empty = Arc::new(EmptyTable::new(Arc::new(Schema::new(fields))));

@@ -1,119 +1,79 @@
-//! `CREATE VIEW` and `DROP VIEW`, and the views that a statement can name.
-//!
-//! A view is bound late: it reads whichever tables have its names when it is used, by the columns
-//! that they had when it was made. Grants are
-//! checked on the names that a statement itself has, so a view reads with its owner's rights.
+//! `CREATE VIEW`, and the columns that a view has now.
 
+<<<<<<< main
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
+||||||| base
+use std::collections::HashSet;
+use std::sync::Arc;
+=======
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+>>>>>>> growth
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
-use datafusion::sql::sqlparser::ast::Query;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Catalog, Users, View, Views, conflict};
-use pivotwell_dialect::{
-    self as dialect, Definition, Relations, SCHEMA, StoredView, UsedViews, folded, quote_identifier,
+use pivotwell_catalog::{
+    Directory, Principal, RelationEntry, RelationKind, RoleId, View, WrittenName, is_temporary,
 };
+<<<<<<< main
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::tables::remote::{Outline, RemoteTables, ViewOutline};
+||||||| base
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use pivotwell_sql::tables::remote::{Outline, RemoteTables};
+=======
+use pivotwell_dialect::{self as dialect, folded, quote_identifier};
+use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_sql::tables::remote::{Outline, RemoteTables};
+use pivotwell_sql::tables::written_name;
+>>>>>>> growth
 use serde::{Deserialize, Serialize};
 
+use super::resolver::Resolver;
 use super::script::Piece;
-use super::statement::{Command, is_system_table};
+use super::statement::Command;
 use super::utility::{query_after, syntax};
+<<<<<<< main
 use super::view_upgrade::UP_TO_DATE;
 use super::{Session, Statement, pg_catalog};
+||||||| base
+use super::{Session, Statement, pg_catalog};
+=======
+use super::{Session, Statement};
+>>>>>>> growth
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct CreateView {
-    name: String,
+    name: WrittenName,
+    temporary: bool,
     columns: Vec<String>,
     query: Statement,
     replace: bool,
     if_not_exists: bool,
 }
 
-/// What becomes of the views that read a relation when it is dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Dependents {
-    /// They fail until it is back.
-    Stay,
-    Cascade,
-    Restrict,
-}
-
-impl Dependents {
-    pub fn of(cascade: bool, restrict: bool) -> Self {
-        match (cascade, restrict) {
-            (true, _) => Self::Cascade,
-            (false, true) => Self::Restrict,
-            (false, false) => Self::Stay,
-        }
-    }
-
-    /// The other views that must go with the relations of these `names`. The transaction does not
-    /// commit if there are more by then.
-    pub fn to_drop(self, names: &[String], catalog: &Catalog) -> Result<Vec<String>> {
-        if self == Self::Stay {
-            return Ok(Vec::new());
-        }
-        let found = self.among(names, &*catalog.views()?)?;
-        let (names, known) = (names.to_vec(), found.clone());
-        catalog.require_of_views(move |views| {
-            let now = Self::Cascade.among(&names, views)?;
-            now.iter().find(|view| !known.contains(view)).map_or(Ok(()), |it| Err(conflict(it)))
-        })?;
-        Ok(found)
-    }
-
-    fn among(self, names: &[String], views: &Views) -> Result<Vec<String>> {
-        let reads =
-            views.values().map(|view| Ok((&view.name, dialect::relations_of_view(&view.query)?)));
-        let reads: Vec<_> = reads.collect::<Result<_>>()?;
-        let mut gone = names.to_vec();
-        while let Some((view, _)) = reads
-            .iter()
-            .find(|(view, read)| !gone.contains(view) && read.iter().any(|it| gone.contains(it)))
-        {
-            if self == Self::Restrict {
-                let message =
-                    format!("cannot drop {} because view {view} depends on it", names.join(", "));
-                return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                    .with_hint("Use CASCADE to drop the views too."));
-            }
-            gone.push((*view).clone());
-        }
-        Ok(gone.split_off(names.len()))
-    }
-}
-
-/// `None` if the statement is neither of these.
+/// `None` if the statement creates something else.
 pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
-    if parser.parse_keywords(&[K::DROP, K::VIEW]) {
-        let if_exists = parser.parse_keywords(&[K::IF, K::EXISTS]);
-        let names =
-            parser.parse_comma_separated(|it| it.parse_object_name(false)).map_err(syntax)?;
-        let names = names.iter().map(public_name).collect::<Result<_>>()?;
-        let word = parser.parse_one_of_keywords(&[K::CASCADE, K::RESTRICT]);
-        let dependents = Dependents::of(word == Some(K::CASCADE), word == Some(K::RESTRICT));
-        return Ok(Some(Command::DropViews { names, if_exists, dependents }));
-    }
-    let replace = parser.parse_keywords(&[K::CREATE, K::OR, K::REPLACE, K::VIEW]);
-    if !replace && !parser.parse_keywords(&[K::CREATE, K::VIEW]) {
+    parser.advance_token();
+    let replace = parser.parse_keywords(&[K::OR, K::REPLACE]);
+    let temporary = parser.parse_one_of_keywords(&[K::TEMP, K::TEMPORARY]).is_some();
+    if !parser.parse_keyword(K::VIEW) {
         return Ok(None);
     }
     let if_not_exists = !replace && parser.parse_keywords(&[K::IF, K::NOT, K::EXISTS]);
-    let name = public_name(&parser.parse_object_name(false).map_err(syntax)?)?;
+    let name = written_name(&parser.parse_object_name(false).map_err(syntax)?)?;
     let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
     let columns = columns.map_err(syntax)?.iter().map(folded).collect();
     let query = query_after(parser, piece)?;
     Ok(Some(Command::CreateView(Box::new(CreateView {
         name,
+        temporary,
         columns,
         query,
         replace,
@@ -121,6 +81,7 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     }))))
 }
 
+<<<<<<< main
 pub fn public_name(name: &datafusion::sql::sqlparser::ast::ObjectName) -> Result<String> {
     let public = dialect::table_name(name).filter(|(schema, _)| is_public(schema.as_deref()));
     public.map(|(_, name)| name).ok_or_else(|| {
@@ -180,19 +141,119 @@ impl Relations for Namespace<'_> {
     }
 }
 
+||||||| base
+pub fn public_name(name: &datafusion::sql::sqlparser::ast::ObjectName) -> Result<String> {
+    let public = dialect::table_name(name).filter(|(schema, _)| is_public(schema.as_deref()));
+    public.map(|(_, name)| name).ok_or_else(|| {
+        Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("{name} cannot be created or changed"))
+            .with_hint(format!("Only views in the schema \"{SCHEMA}\" can."))
+    })
+}
+
+fn is_public(schema: Option<&str>) -> bool {
+    schema.is_none_or(|schema| schema == SCHEMA)
+}
+
+/// Replaces the catalog's views, and these, by stand-ins.
+pub fn used_by(
+    query: &mut Query,
+    views: &Views,
+    users: &Users,
+    reader: &Identity,
+) -> Result<UsedViews> {
+    UsedViews::of(query, &Namespace { views, users, reader })
+}
+
+struct Namespace<'a> {
+    views: &'a Views,
+    users: &'a Users,
+    reader: &'a Identity,
+}
+
+impl Relations for Namespace<'_> {
+    fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition> {
+        if let Some(query) = pg_catalog::view(schema, name) {
+            return Some(Definition::BuiltIn(query));
+        }
+        let View { query, schema, reads, .. } =
+            self.views.get(name).filter(|_| is_public(schema))?;
+        let names = |columns: &[(String, String)]| columns.iter().map(|it| it.0.clone()).collect();
+        let reads = reads.iter().map(|(name, columns)| (name.clone(), names(columns))).collect();
+        Some(Definition::Stored(StoredView {
+            query: query.clone(),
+            columns: schema.clone(),
+            reads,
+        }))
+    }
+
+    fn is_readable(&self, schema: Option<&str>, name: &str) -> bool {
+        let table =
+            schema.map_or(TableReference::bare(name), |it| TableReference::partial(it, name));
+        let is_granted = is_public(schema) && self.users.may_read(self.reader, name);
+        self.reader.admin || is_granted || is_system_table(&table)
+    }
+}
+
+=======
+>>>>>>> growth
 /// As a view records them.
 pub fn columns_of(schema: &Schema) -> Vec<(String, String)> {
     schema.fields().iter().map(|it| (it.name().clone(), it.data_type().to_string())).collect()
 }
 
+<<<<<<< main
 /// The columns that `view` has now, given those of all `tables`. They are its first ones, unless a
 /// column below it has another type by now. Then it is planned against empty tables.
 pub async fn current_columns(
     name: &str,
     view: &ViewOutline,
     tables: &[Outline],
+||||||| base
+/// The columns that `view` has now, given those of all `tables`. They are its first ones, unless a
+/// column below it has another type by now. Then it is planned against empty tables.
+pub async fn current_columns(
+    view: &View,
+    tables: &[Outline],
+=======
+/// By their ids, the tables that are among the `relations` or below them.
+pub fn outlines<'a>(
+    relations: impl Iterator<Item = &'a RelationEntry>,
+    directory: &'a Directory,
+>>>>>>> growth
     catalog: &RemoteTables,
+) -> Result<HashMap<i64, Outline>> {
+    let tables = with_all_below(relations.collect(), directory)
+        .into_iter()
+        .filter(|it| matches!(it.kind, RelationKind::Table(_)));
+    let outlines =
+        catalog.outlines(tables.map(|it| directory.name_of(it).to_string()).collect())?;
+    Ok(outlines.into_iter().map(|it| (it.id, it)).collect())
+}
+
+fn with_all_below<'a>(
+    mut open: Vec<&'a RelationEntry>,
+    directory: &'a Directory,
+) -> Vec<&'a RelationEntry> {
+    let (mut seen, mut all) = (HashSet::new(), Vec::new());
+    while let Some(relation) = open.pop() {
+        if seen.insert(relation.id.0) {
+            open.extend(relation.references().map(|id| directory.relation_by_id(id)));
+            all.push(relation);
+        }
+    }
+    all
+}
+
+/// The columns that `view` has now, given the [`outlines`] below it. They are the first ones, which
+/// its `body` has, unless a column below it has another type by now. Then it is planned against
+/// empty tables, in the session of `user`.
+pub async fn current_columns(
+    (view, body): (&RelationEntry, &View),
+    tables: &HashMap<i64, Outline>,
+    catalog: &RemoteTables,
+    user: &Principal,
 ) -> Result<SchemaRef> {
+<<<<<<< main
     let views = catalog.view_outlines()?;
     let (mut below, mut seen, mut read, mut has_changed) =
         (vec![view], HashSet::new(), Vec::new(), false);
@@ -205,34 +266,108 @@ pub async fn current_columns(
             if seen.insert(name) {
                 below.extend(inner);
                 read.extend(table);
+||||||| base
+    let views = catalog.views()?;
+    let (mut below, mut seen, mut read, mut has_changed) =
+        (vec![view], HashSet::new(), Vec::new(), false);
+    while let Some(view) = below.pop() {
+        for (name, then) in &view.reads {
+            let (table, inner) = (tables.iter().find(|it| it.name == *name), views.get(name));
+            let now = table.map(|it| &it.schema).or(inner.map(|it| &it.schema));
+            let now = now.map(|it| columns_of(it)).unwrap_or_default();
+            has_changed |= then.iter().any(|column| !now.contains(column));
+            if seen.insert(name) {
+                below.extend(inner);
+                read.extend(table);
+=======
+    let (directory, views) = (catalog.directory()?, catalog.views()?);
+    let columns_now = |relation: &RelationEntry| match &relation.kind {
+        RelationKind::Table(id) => tables.get(id).map(|it| columns_of(&it.schema)),
+        RelationKind::View(links) => views.get(&links.body).map(|it| columns_of(&it.schema)),
+        RelationKind::Index(_) => None,
+    };
+    let (mut read, mut has_changed) = (Vec::new(), false);
+    for relation in with_all_below(vec![view], &directory) {
+        match &relation.kind {
+            RelationKind::View(links) => {
+                for (name, then) in views.get(&links.body).into_iter().flat_map(|it| &it.reads) {
+                    let now =
+                        directory.referenced(links, name).and_then(columns_now).unwrap_or_default();
+                    has_changed |= then.iter().any(|column| !now.contains(column));
+                }
+>>>>>>> growth
             }
+            RelationKind::Table(id) => read.extend(tables.get(id)),
+            RelationKind::Index(_) => {}
         }
     }
     let planning = async {
+<<<<<<< main
         let state = catalog.state_for(&[])?;
         let public = state.schema_for_ref(TableReference::bare(name)).map_err(dialect::to_error)?;
+||||||| base
+        let state = catalog.state_for(&[])?;
+        let public =
+            state.schema_for_ref(TableReference::bare(&*view.name)).map_err(dialect::to_error)?;
+=======
+        let state = catalog.state_without_tables()?;
+        let public =
+            state.schema_for_ref(TableReference::bare(&*view.name)).map_err(dialect::to_error)?;
+>>>>>>> growth
         for Outline { name, schema, .. } in read {
             let empty = Arc::new(EmptyTable::new(schema.clone()));
             public.register_table(name.clone(), empty).map_err(dialect::to_error)?;
         }
+<<<<<<< main
         let sql = format!("SELECT * FROM {SCHEMA}.{}", quote_identifier(name));
+||||||| base
+        let sql = format!("SELECT * FROM {SCHEMA}.{}", quote_identifier(&view.name));
+=======
+        let sql = format!("SELECT * FROM {}", directory.name_of(view).to_sql());
+>>>>>>> growth
         let mut query = Statement::parse_all(&sql)?.remove(0).query()?;
+<<<<<<< main
         let owner = Identity::trusted(&view.owner);
         let used = used_by(&mut query, &|name| catalog.view(name), &*catalog.users()?, &owner)?;
+||||||| base
+        let used =
+            used_by(&mut query, &views, &*catalog.users()?, &Identity::trusted(&view.owner))?;
+=======
+        let cluster = directory.principal_beside(user, RoleId::CLUSTER);
+        let (used, _) = Resolver::new(catalog, &cluster, None)?.run(&mut query)?;
+>>>>>>> growth
         let plan = used.seal(&state).await?.plan(&state, query).await?;
         let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         Result::<_>::Ok(plan.schema().inner().clone())
     };
     let planned = if has_changed { planning.await.ok() } else { None };
-    Ok(planned.unwrap_or_else(|| view.schema.clone()))
+    Ok(planned.unwrap_or_else(|| body.schema.clone()))
 }
 
-/// The name of each view, and its [`current_columns`].
+/// The [`View::id`] of each view, and its [`current_columns`].
 pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSchema)>> {
+<<<<<<< main
     let (tables, mut described) = (catalog.outlines()?, Vec::new());
     for (name, view) in catalog.view_outlines()?.iter() {
         let columns = current_columns(name, view, &tables, catalog).await?;
         described.push((name.clone(), SentSchema(columns)));
+||||||| base
+    let (tables, mut described) = (catalog.outlines()?, Vec::new());
+    for view in catalog.views()?.values() {
+        let columns = current_columns(view, &tables, catalog).await?;
+        described.push((view.name.clone(), SentSchema(columns)));
+=======
+    let (directory, bodies, mut described) = (catalog.directory()?, catalog.views()?, Vec::new());
+    let tables = outlines(directory.relations(), &directory, catalog)?;
+    let cluster = directory.principal_of(RoleId::CLUSTER);
+    for view in directory.relations() {
+        if let RelationKind::View(links) = &view.kind
+            && let Some(body) = bodies.get(&links.body)
+        {
+            let columns = current_columns((view, body), &tables, catalog, &cluster).await?;
+            described.push((body.id.clone(), SentSchema(columns)));
+        }
+>>>>>>> growth
     }
     Ok(described)
 }
@@ -245,15 +380,15 @@ impl Session {
         let held = self.parse(&query).await.map_err(Error::unlocated)?.pop();
         let held = held.ok_or_else(|| Error::internal("a view has no query"))?;
         let described = self.interrupt.guard(self.request(&held, Vec::new()).describe_view()).await;
-        let (schema, reads) = described.map_err(Error::unlocated)?;
+        let (schema, reads, full_names) = described.map_err(Error::unlocated)?;
         let origin = dialect::origin(&self.variables.time_zone(), self.start_times());
         let origin = [(dialect::WRITTEN_IN.into(), origin)];
         let schema = Arc::new(Arc::unwrap_or_clone(schema).with_metadata(origin.into()));
-        let CreateView { name, replace, if_not_exists, .. } = create;
-        let (owner, definition) = (self.identity().name.clone(), create.query.text.to_string());
-        let view = View { name, owner, definition, query, schema, reads };
-        let (catalog, author) = (self.tables().catalog().clone(), self.identity().clone());
+        let CreateView { name, temporary, replace, if_not_exists, .. } = create;
+        let view = View::new(create.query.text.to_string(), query, schema, reads);
+        let (catalog, author) = (self.tables().catalog().clone(), self.actor());
         let creating = self.engine.threads.finish(async move {
+<<<<<<< main
             if replace {
                 let (others, new) = (catalog.views()?, Arc::new(view.clone()));
                 let find = |name: &str| {
@@ -262,6 +397,20 @@ impl Session {
                 used_by(&mut *held.query()?, &find, &*catalog.users()?, &author)?;
             }
             catalog.create_view(&view, replace)
+||||||| base
+            if replace {
+                let mut views = Arc::unwrap_or_clone(catalog.views()?);
+                views.insert(view.name.clone(), view.clone());
+                used_by(&mut *held.query()?, &views, &*catalog.users()?, &author)?;
+            }
+            catalog.create_view(&view, replace)
+=======
+            // As in PostgreSQL, a view of a temporary relation is temporary too.
+            let temporary = temporary || full_names.values().any(|it| is_temporary(&it.schema));
+            let directory = catalog.directory()?;
+            let name = directory.place(&directory.principal(&author)?, &name, temporary)?;
+            catalog.create_view(name, view, full_names, replace)
+>>>>>>> growth
         });
         match creating.await {
             Err(error) if !(if_not_exists && error.state == SqlState::DUPLICATE_TABLE) => {
@@ -270,6 +419,7 @@ impl Session {
             _ => Ok("CREATE VIEW"),
         }
     }
+<<<<<<< main
 
     pub(super) async fn drop_views(
         &self,
@@ -288,6 +438,27 @@ impl Session {
         });
         dropping.await.map(|()| "DROP VIEW")
     }
+||||||| base
+
+    pub(super) async fn drop_views(
+        &self,
+        names: Vec<String>,
+        if_exists: bool,
+        dependents: Dependents,
+    ) -> Result<&'static str> {
+        let catalog = self.tables().catalog().clone();
+        let dropping = self.engine.threads.finish(async move {
+            catalog.refresh()?;
+            let views = catalog.views()?;
+            let existing: Vec<_> =
+                names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
+            catalog
+                .drop_views(&[names, dependents.to_drop(&existing, &catalog)?].concat(), if_exists)
+        });
+        dropping.await.map(|()| "DROP VIEW")
+    }
+=======
+>>>>>>> growth
 }
 
 impl CreateView {

@@ -7,22 +7,32 @@
 use std::slice::from_ref;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
+<<<<<<< main
 use pivotwell_catalog::{AsOf, Change, Layout, Table};
+||||||| base
+use pivotwell_catalog::{Change, Layout, Table};
+=======
+use pivotwell_catalog::{Change, Layout, Table, not_gathered};
+use pivotwell_executor::compile::changes::ChangeReport;
+>>>>>>> growth
 use pivotwell_formats::write::written_files;
-use pivotwell_protocol::{Error, Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
+use pivotwell_protocol::{Bytes, Error, Result, RowOrder, Rows, Settings, SqlState, Totals};
+use pivotwell_snapshot::WrittenFile;
 use pivotwell_sql::lower::Lowered;
-use pivotwell_sql::tables::{Tables, file_schema, grown};
+use pivotwell_sql::tables::{Modifying, Tables, Verb, file_schema, grown, with_former_position};
 
+use super::changed_rows::ChangedRows;
+use super::gathering::ComputedRows;
 use super::history::Record;
-use super::{Done, Engine, Interrupt, Parameter, Session, Statement, replacing};
+use super::stored_limit::StoredLimit;
+use super::strays::order_of_compaction;
+use super::{Answer, Done, Engine, Interrupt, Parameter, Session, Statement, replacing};
 use crate::driver::RunningQuery;
 use crate::storage::Write;
-
-/// Every coordinator holds every zone. So beyond this many, a write's files have one each, and not
-/// one for each row group.
-const FILES_WITH_FINE_ZONES: usize = 64;
 
 /// A write that has been planned.
 pub struct Writing {
@@ -34,15 +44,40 @@ pub struct Writing {
     pub if_not_exists: bool,
     /// The tables that its query may read.
     pub read: Vec<Arc<Table>>,
+<<<<<<< main
     /// The views that it reads.
     pub views: Vec<String>,
+||||||| base
+=======
+    /// Set if its rows are changes, which may delete rows as well as append them.
+    pub modifying: Option<Modifying>,
+    /// The columns of its `RETURNING`.
+    pub returning: Option<SchemaRef>,
+    /// In the place of `rows`, for an insert that is to be [gathered](super::gathering).
+    pub computed: Option<RecordBatch>,
+>>>>>>> growth
 }
 
 impl Writing {
+    /// For a write that no statement has asked for.
+    pub fn of_rows(change: Change, layout: Layout, rows: Lowered) -> Self {
+        let (if_not_exists, read, modifying, returning) = Default::default();
+        Self {
+            change,
+            layout,
+            rows: Some(rows),
+            if_not_exists,
+            read,
+            modifying,
+            returning,
+            computed: None,
+        }
+    }
+
     fn verb(&self) -> Option<&'static str> {
         match self.change {
             Change::Create { .. } => self.rows.as_ref().map(|_| "SELECT"),
-            _ => Some("INSERT 0"),
+            _ => Some(self.modifying.as_ref().map_or(Verb::Insert, |it| it.verb).tag()),
         }
     }
 }
@@ -53,7 +88,17 @@ pub(super) struct Staged {
     pub write: Option<Arc<Write>>,
     /// Its query, if that would make the same rows again.
     pub repeatable: Option<Lowered>,
+    pub returned: Option<Answer>,
     pub unrecorded: Unrecorded,
+}
+
+/// What a write that has succeeded leaves for its [`Staged`].
+#[derive(Default)]
+struct Written {
+    rows: Rows,
+    write: Option<Arc<Write>>,
+    repeatable: Option<Lowered>,
+    returned: Option<Answer>,
 }
 
 /// The history has yet to be told how the write ended.
@@ -71,7 +116,7 @@ impl Unrecorded {
 
     /// For a write that has not committed, and so fails if this does.
     pub async fn record_or_fail(self, error: Option<&Error>) -> Result<()> {
-        self.record.end_answer(self.totals, error).await
+        self.record.end_answer(self.totals, error, None).await
     }
 }
 
@@ -84,6 +129,7 @@ pub(super) struct Writer {
     pub user: String,
     pub settings: Settings,
     pub interrupt: Interrupt,
+    pub limit: Option<StoredLimit>,
 }
 
 impl Session {
@@ -92,32 +138,45 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<Done> {
-        let plan =
-            |session: &Self| session.request(statement, parameters.clone()).plan_write().boxed();
-        let (verb, rows, notice) = self.stage(statement, plan).await?;
+        let may_gather = self.transaction.as_ref().is_some_and(|it| it.may_gather);
+        let plan = |session: &Self| {
+            session.request(statement, parameters.clone()).plan_write(may_gather).boxed()
+        };
+        let (verb, rows, done) = self.stage(statement, plan).await?;
         let tag = verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}"));
-        Ok(Done {
-            tag,
-            notice: notice.filter(|_| self.variables.wants_notices()),
-            ..Done::default()
-        })
+        Ok(Done { tag, ..done })
     }
 
     /// `COPY table FROM`. Returns PostgreSQL's tag.
     pub(super) async fn load(&mut self, statement: &Statement) -> Result<String> {
-        let plan = |session: &Self| session.request(statement, Vec::new()).plan_write().boxed();
+        let plan =
+            |session: &Self| session.request(statement, Vec::new()).plan_write(false).boxed();
         self.stage(statement, plan).await.map(|(_, rows, _)| format!("COPY {rows}"))
     }
 
     /// Adds a write to the transaction. Returns the verb of its tag, how many rows it wrote,
-    /// and any notice.
+    /// and the rest of its outcome.
     async fn stage(
         &mut self,
         statement: &Statement,
         plan: impl Fn(&Self) -> BoxFuture<'static, Result<Option<Writing>>>,
+<<<<<<< main
     ) -> Result<(Option<&'static str>, Rows, Option<Error>)> {
         let (writer, catalog) = (self.writer(statement).await?, self.tables().catalog().clone());
         let (mut as_of, mut notice, planning) = (AsOf::default(), None, plan(self));
+||||||| base
+    ) -> Result<(Option<&'static str>, Rows, Option<Error>)> {
+        let (writer, catalog) = (self.writer(statement).await?, self.engine.catalog().clone());
+        let (mut revision, mut notice, planning) = (0, None, plan(self));
+=======
+    ) -> Result<(Option<&'static str>, Rows, Done)> {
+        let mut writer = match self.transaction.as_mut().and_then(|it| it.ungathered.take()) {
+            Some(record) => self.writer_for(record),
+            None => self.writer(statement).await?,
+        };
+        let catalog = self.engine.catalog().clone();
+        let (mut revision, mut notice, mut limit, planning) = (0, None, None, plan(self));
+>>>>>>> growth
         let planned = writer.plan(async {
             let latest = async move {
                 catalog.refresh()?;
@@ -132,15 +191,43 @@ impl Session {
                 let comparing = async move { replacing::notice(&change, &catalog) };
                 notice = writer.engine.threads.run(comparing).await?;
             }
+            if let Some(Writing { change, rows, computed, .. }) = &planned
+                && (rows.is_some() || computed.is_some())
+            {
+                let (change, author, catalog, engine) = (
+                    change.clone(),
+                    self.actor(),
+                    writer.tables.catalog().clone(),
+                    self.engine.clone(),
+                );
+                let asking = async move {
+                    StoredLimit::for_write(&change, &author, &catalog, &engine.quotas)
+                };
+                limit = writer.engine.threads.run(asking).await?;
+            }
             Ok(planned)
         });
         let planned = planned.await;
+        writer.limit = limit;
         let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
         let appended = match &planned {
             Ok(Some(Writing { change: Change::Append(table), .. })) => Some(table.clone()),
             _ => None,
         };
+<<<<<<< main
         let Staged { write, repeatable, unrecorded } = writer.run_as_of(as_of, planned).await?;
+||||||| base
+        let Staged { write, repeatable, unrecorded } = writer.run_as_of(revision, planned).await?;
+=======
+        if let Ok(Some(Writing { layout, computed: Some(rows), .. })) = &planned
+            && let Some((transaction, table)) = self.transaction.as_mut().zip(appended.clone())
+        {
+            transaction.computed =
+                Some(ComputedRows { table, layout: layout.clone(), rows: rows.clone() });
+        }
+        let Staged { write, repeatable, returned, unrecorded } =
+            writer.run_as_of(revision, planned).await?;
+>>>>>>> growth
         if let Some((write, rows)) = write.as_ref().zip(repeatable) {
             self.keep_recipe(write, rows);
         }
@@ -153,14 +240,26 @@ impl Session {
         {
             tracing::debug!(%error, "a transaction's files could not be merged");
         }
-        Ok((verb, rows, notice))
+        let notice = notice.filter(|_| self.variables.wants_notices());
+        Ok((verb, rows, Done { notice, returned: returned.map(Box::new), ..Done::default() }))
     }
 
     pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
+        Ok(self.writer_for(self.begin_record(&statement.text, false).await?))
+    }
+
+    fn writer_for(&self, record: Record) -> Writer {
         let (engine, user) = (self.engine.clone(), self.identity.name.clone());
-        let record = self.begin_record(&statement.text, false).await?;
         let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
-        Ok(Writer { engine, tables: self.tables().clone(), record, user, settings, interrupt })
+        Writer {
+            engine,
+            tables: self.tables().clone(),
+            record,
+            user,
+            settings,
+            interrupt,
+            limit: None,
+        }
     }
 }
 
@@ -177,17 +276,44 @@ impl Writer {
 
     /// It was `planned` on the tables `as_of` then, or later. If it fails, or planning has, the
     /// history is told.
+<<<<<<< main
     async fn run_as_of(self, as_of: AsOf, planned: Result<Option<Writing>>) -> Result<Staged> {
         let (mut totals, mut repeatable) = (Totals::default(), None);
         let creates = matches!(planned, Ok(Some(Writing { change: Change::Create { .. }, .. })));
+||||||| base
+    async fn run_as_of(self, revision: u64, planned: Result<Option<Writing>>) -> Result<Staged> {
+        let (mut totals, mut repeatable) = (Totals::default(), None);
+        let creates = matches!(planned, Ok(Some(Writing { change: Change::Create { .. }, .. })));
+=======
+    pub async fn run_as_of(
+        self,
+        revision: u64,
+        planned: Result<Option<Writing>>,
+    ) -> Result<Staged> {
+        let mut totals = Totals::default();
+        let creates = matches!(
+            planned,
+            Ok(Some(Writing { change: Change::Create { .. } | Change::Refill { .. }, .. }))
+        );
+>>>>>>> growth
         let outcome = match planned {
+<<<<<<< main
             Ok(Some(writing)) => self.write(writing, as_of, &mut totals, &mut repeatable).await,
             other => other.map(|_| (Rows(0), None)),
+||||||| base
+            Ok(Some(writing)) => self.write(writing, revision, &mut totals, &mut repeatable).await,
+            other => other.map(|_| (Rows(0), None)),
+=======
+            Ok(Some(writing)) => self.write(writing, revision, &mut totals).await,
+            other => other.map(|_| Written::default()),
+>>>>>>> growth
         };
-        let rows = outcome.as_ref().map_or(Rows(0), |(rows, _)| *rows);
+        let rows = outcome.as_ref().map_or(Rows(0), |written| written.rows);
         let unrecorded = Unrecorded { record: self.record, totals, rows, creates };
         match outcome {
-            Ok((_, write)) => Ok(Staged { write, repeatable, unrecorded }),
+            Ok(Written { write, repeatable, returned, .. }) => {
+                Ok(Staged { write, repeatable, returned, unrecorded })
+            }
             Err(error) => {
                 let _ = unrecorded.record(Some(&error)).await;
                 Err(error)
@@ -195,6 +321,7 @@ impl Writer {
         }
     }
 
+<<<<<<< main
     async fn write(
         &self,
         writing: Writing,
@@ -205,29 +332,112 @@ impl Writer {
         let Writing { change, layout, rows, if_not_exists, read, views } = writing;
         let table = change.definition();
         let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
+||||||| base
+    async fn write(
+        &self,
+        writing: Writing,
+        revision: u64,
+        totals: &mut Totals,
+        repeatable: &mut Option<Lowered>,
+    ) -> Result<(Rows, Option<Arc<Write>>)> {
+        let Writing { change, layout, rows, if_not_exists, read } = writing;
+        let table = change.definition();
+        let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
+=======
+    async fn write(&self, writing: Writing, revision: u64, totals: &mut Totals) -> Result<Written> {
+        let Writing {
+            mut change,
+            layout,
+            rows,
+            if_not_exists,
+            read,
+            modifying,
+            returning,
+            computed,
+        } = writing;
+        let schema = change.definition().schema.clone();
+        let beginning = self.engine.storage.begin_write(&change.definition().name, layout.copies);
+>>>>>>> growth
         let write = self.interrupt.guard(beginning).await?;
+<<<<<<< main
         let mut files = Vec::new();
         if let Some(rows) = rows {
             let are_new = !matches!(change, Change::Merge { .. });
             let rows =
                 rows.writing(write.target(), file_schema(&table.schema, &layout), are_new)?;
+||||||| base
+        let mut files = Vec::new();
+        if let Some(rows) = rows {
+            let rows = rows.writing(write.target(), file_schema(&table.schema, &layout))?;
+=======
+        let (mut written, mut files, mut deleted_rows) = (Written::default(), Vec::new(), Rows(0));
+        if let Some(computed) = computed {
+            written.rows = Rows(computed.num_rows() as u64);
+            self.note_rows_written(written.rows);
+            // Near the limit, only the size of its own file can tell.
+            let size = Bytes(computed.get_array_memory_size() as u64);
+            self.limit.iter().try_for_each(|it| it.check(size)).map_err(|_| not_gathered())?;
+        } else if let Some(rows) = rows {
+            let columns = modifying.as_ref().map(|it| it.columns);
+            let mut file_schema = file_schema(&schema, &layout);
+            if let Change::Merge { sorted: Some(_), .. } = change {
+                file_schema = with_former_position(&file_schema);
+            }
+            let order = match &change {
+                Change::Merge { merged, .. } => order_of_compaction(merged.files()),
+                _ => RowOrder::StraysApart,
+            };
+            let rows = rows.writing(write.target(order), file_schema, columns)?;
+>>>>>>> growth
             let is_of_use =
                 self.tables.catalog().has_several_statements() && rows.query.is_repeatable();
-            *repeatable = is_of_use.then(|| rows.clone());
-            files = self.files_of(rows, totals, |file| write.hold(from_ref(file))).await?;
+            written.repeatable = is_of_use.then(|| rows.clone());
+            let snapshot = rows.snapshot_of(&change.definition().name);
+            let hold = |file: &_| write.hold(from_ref(file));
+            let mut changed = self.changes_of(rows, returning.as_ref(), totals, hold).await?;
+            written.rows = changed.rows_written;
+            match (&change, modifying) {
+                (Change::Append(table), Some(Modifying { verb, privileges, sets_keys, .. })) => {
+                    (written.rows, deleted_rows) =
+                        (changed.count(verb)?, Rows(changed.old_rows.len()));
+                    self.note_rows_written(written.rows);
+                    if let Some(columns) = returning {
+                        written.returned = Some(changed.take_returned(verb, columns, self).await?);
+                    }
+                    let (table, deleted) = (table.clone(), changed.old_rows);
+                    change = Change::Modify { table, privileges, sets_keys, snapshot, deleted };
+                }
+                (Change::Merge { merged, .. }, _)
+                    if merged.files().summary().live_rows() != written.rows =>
+                {
+                    return Err(Error::internal("a compaction has not written each row once"));
+                }
+                _ => {}
+            }
+            files = self.sort_strays(&write, change.definition(), &layout, changed.files).await?;
             files = self.interrupt.guard(write.secure(&files)).await?;
         }
-        let rows = files.iter().map(WrittenFile::rows).sum();
         let files = Vec::from_iter(files.into_iter().map(Arc::new));
+<<<<<<< main
         let (catalog, schema, added) =
             (self.tables.catalog().clone(), table.schema.clone(), files.clone());
         let grown = move |before: &_| grown(before, &schema, &added);
         let staging = async move { catalog.write(change, files, grown, (read, views, as_of)) };
+||||||| base
+        let (catalog, schema, added) =
+            (self.tables.catalog().clone(), table.schema.clone(), files.clone());
+        let grown = move |before: &_| grown(before, &schema, &added);
+        let staging = async move { catalog.write(change, files, grown, (read, revision)) };
+=======
+        let (catalog, added) = (self.tables.catalog().clone(), files.clone());
+        let grown = move |before: &_| grown(before, &schema, &added, deleted_rows);
+        let staging = async move { catalog.write(change, files, grown, (read, revision)) };
+>>>>>>> growth
         match self.engine.threads.finish(staging).await {
             Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
-                Ok((Rows(0), None))
+                Ok(Written::default())
             }
-            staged => staged.map(|()| (rows, Some(Arc::new(write)))),
+            staged => staged.map(|()| Written { write: Some(Arc::new(write)), ..written }),
         }
     }
 
@@ -245,36 +455,53 @@ impl Writer {
         self.interrupt.guard(self.engine.threads.run(submitting)).await
     }
 
-    /// Runs a query that has a target, and returns the files of its committed slices.
+    /// Runs a query that has a target, and returns the files of its committed slices, in the order of
+    /// its input.
     pub async fn files_of(
         &self,
         rows: Lowered,
         totals: &mut Totals,
         on_each: impl Fn(&WrittenFile),
     ) -> Result<Vec<WrittenFile>> {
+        self.changes_of(rows, None, totals, on_each).await.map(|changed| changed.files)
+    }
+
+    /// The same, with the rows that it deletes, and those of its `returning` columns.
+    async fn changes_of(
+        &self,
+        rows: Lowered,
+        returning: Option<&SchemaRef>,
+        totals: &mut Totals,
+        on_each: impl Fn(&WrittenFile),
+    ) -> Result<ChangedRows> {
+        let has_reports = rows.program.writing().is_some_and(|it| it.changes.is_some());
         let mut running = self.submit(rows).await?;
         let collecting = async {
-            let (mut files, mut rows) = (Vec::new(), Rows(0));
+            let mut changed = ChangedRows::default();
             loop {
                 let batch = running.try_next().await?;
                 if running.take_retraction() {
-                    files.clear();
-                    rows = Rows(0);
+                    changed = ChangedRows::default();
                 }
-                let Some(batch) = batch else { return Ok(files) };
-                for mut written in written_files(&batch)? {
-                    if files.len() >= FILES_WITH_FINE_ZONES {
-                        written.zones = [Zone::around(&written.zones)].into();
-                    }
-                    on_each(&written);
-                    rows += written.rows();
-                    files.push(written);
+                let Some(batch) = batch else {
+                    changed.files.sort_by_key(|file| (file.strays_of, file.place));
+                    return Ok(changed);
+                };
+                let reports = match has_reports {
+                    true => ChangeReport::all_in(&batch)?,
+                    false => vec![ChangeReport::Files(written_files(&batch)?)],
+                };
+                let known = changed.files.len();
+                for report in reports {
+                    changed.add(report, returning, self).await?;
                 }
-                self.note_rows_written(rows);
+                changed.files[known..].iter().for_each(&on_each);
+                self.note_rows_written(changed.rows_written);
+                self.limit.iter().try_for_each(|it| it.check(changed.size))?;
             }
         };
-        let files = self.interrupt.guard(collecting).await;
+        let changed = self.interrupt.guard(collecting).await;
         *totals = running.totals();
-        files
+        changed
     }
 }

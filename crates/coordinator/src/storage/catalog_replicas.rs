@@ -20,7 +20,7 @@ use super::rounds::says_nothing_of_the_disk;
 use super::{FOR_A_QUORUM, Storage};
 use crate::clock;
 
-const PIECE_BYTES: usize = 1 << 20;
+const PIECE_BYTES: u64 = 1 << 20;
 /// A disk may turn out to have less than it last said, and then needs another record.
 const TRIES: usize = 3;
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
@@ -203,7 +203,7 @@ impl Storage {
                 }
                 let known = status.clone();
                 let record = self.blocking(move |it| it.record_for(&known, commit, is_first));
-                self.send_record(holder, &status, &*record.await?).await?;
+                self.send_record(holder, &status, &record.await?).await?;
             }
             Ok::<_, Error>(())
         };
@@ -253,9 +253,31 @@ impl Storage {
         Ok(record)
     }
 
+<<<<<<< main
     fn snapshot(&self) -> Result<Arc<ReplicaRecord>> {
         let catalog = &self.0.catalog;
         self.0.snapshots.get(|| catalog.while_proven(|| catalog.replica_record(None)))
+||||||| base
+    /// Replaces the records of a replica that has many by one snapshot.
+    pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
+        let snapshot =
+            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.replica_record(None)));
+        self.send_record(&member.holder, &member.replica, &snapshot.await?).await
+=======
+    /// Replaces the records of the replicas that have many by one snapshot.
+    pub(super) async fn shorten_replicas(&self, set: &ReplicaSet) -> Result<()> {
+        let disk_of = |worker| self.0.disk_registry.borrow().disk_of(worker).cloned();
+        let members = set.workers().unique().filter_map(disk_of);
+        let long = members.filter(|it| it.serves() && it.replica.is_long).collect_vec();
+        if long.is_empty() || !self.is_keeper() {
+            return Ok(());
+        }
+        let snapshot =
+            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.replica_record(None)));
+        let snapshot = Arc::new(snapshot.await?);
+        let sending = long.iter().map(|it| self.send_record(&it.holder, &it.replica, &snapshot));
+        futures::future::join_all(sending).await.into_iter().collect()
+>>>>>>> growth
     }
 
     /// Replaces the records of a replica that has many by one snapshot.
@@ -269,14 +291,14 @@ impl Storage {
         &self,
         holder: &Holder,
         before: &ReplicaStatus,
-        record: &ReplicaRecord,
+        record: &Arc<ReplicaRecord>,
     ) -> Result<()> {
         let end = RecordEnd {
             span: record.span,
             known: record.epochs.replaceable_on(before, record.span.since),
             replica_set: self.replica_set().await?.workers().unique().map_into().collect(),
         };
-        let sent = self.send_pieces(holder, &record.bytes, &end).await;
+        let sent = self.send_pieces(holder, record, &end).await;
         if sent.as_ref().is_err_and(|error| !says_nothing_of_the_disk(error)) {
             self.update_member(holder, |it| it.replica_failed_at = Some(Instant::now()));
         }
@@ -298,15 +320,20 @@ impl Storage {
     async fn send_pieces(
         &self,
         holder: &Holder,
-        record: &[u8],
+        record: &Arc<ReplicaRecord>,
         end: &RecordEnd,
     ) -> Result<ReplicaStatus> {
-        let (upload, mut offset, mut status) = (rand::random(), 0, ReplicaStatus::default());
-        for bytes in record.chunks(PIECE_BYTES) {
-            let end = (offset + bytes.len() == record.len()).then(|| end.clone());
-            let piece = RecordPiece { upload, offset: offset as u64, bytes: bytes.into(), end };
+        let (upload, size, mut status) = (rand::random(), record.bytes.size(), Default::default());
+        for offset in (0..size).step_by(PIECE_BYTES as usize) {
+            let (record, is_last) = (record.clone(), offset + PIECE_BYTES >= size);
+            let bytes = match offset == 0 && is_last {
+                // So short a record is in memory.
+                true => record.bytes.read(0, size)?,
+                false => self.blocking(move |_| record.bytes.read(offset, PIECE_BYTES)).await?,
+            };
+            let piece = RecordPiece { upload, offset, bytes, end: is_last.then(|| end.clone()) };
             match self.0.workers.ask(holder, FileRequest::ExtendReplica(piece)).await? {
-                FileReply::Replica(now) => (status, offset) = (now, offset + bytes.len()),
+                FileReply::Replica(now) => status = now,
                 _ => return Err(Error::internal("a disk did not describe its replica")),
             }
         }

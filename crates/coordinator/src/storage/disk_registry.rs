@@ -263,13 +263,14 @@ impl Member {
 impl Storage {
     pub(super) async fn follow_workers(self) {
         loop {
-            let workers =
-                self.blocking(|it| Ok(it.look_at_workers().len() as u32)).await.unwrap_or(0);
+            let workers = self.blocking(|it| Ok(it.workers().len() as u32)).await.unwrap_or(0);
             tokio::time::sleep(LOOK_INTERVAL + LOOK_INTERVAL_A_WORKER * workers).await;
         }
     }
 
-    pub(super) fn look_at_workers(&self) -> Vec<WorkerRow> {
+    /// The scheduler's workers. It brings the disk registry up to date, so that no commit counts on a
+    /// worker that the caller has already reported as gone.
+    pub fn look_at_workers(&self) -> Vec<WorkerRow> {
         let _in_turn = self.0.looking.lock();
         let workers = self.0.driver.workers();
         if self
@@ -290,7 +291,7 @@ impl Storage {
         let changed = members.values().filter(|it| it.changes > it.changes_recorded);
         let changed: Vec<_> = changed.map(|member| member.holder.clone()).collect();
         if !changed.is_empty() {
-            self.0.catalog.note_changes_of(&changed)?;
+            self.0.catalog.manifest_store().note_changes_of(&changed)?;
             self.0.disk_registry.send_modify(|disk_registry| {
                 for (disk, member) in &mut disk_registry.members {
                     let recorded = members.get(disk).map_or(0, |it| it.changes);
@@ -311,6 +312,7 @@ impl Storage {
 
     /// The rows of `system.workers`.
     pub fn workers(&self) -> Vec<WorkerRow> {
+        let mut roster = self.0.roster.lock();
         let mut workers = self.look_at_workers();
         let disk_registry = self.0.disk_registry.borrow();
         let is_cut_off = |worker: &&WorkerRow| {
@@ -330,7 +332,8 @@ impl Storage {
                 worker.state = member.state(unreachable);
             }
         }
-        workers
+        drop(disk_registry);
+        roster.update(workers, chrono::Utc::now())
     }
 
     /// The names of the workers that have gone without a drain, and are neither back nor retired.

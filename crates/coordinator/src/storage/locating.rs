@@ -10,16 +10,17 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use pivotwell_protocol::{
-    DiskId, Error, FileId, FileReply, FileRequest, Holder, Result, SqlState, Urgency,
+    DiskId, Error, FileId, FileReply, FileRequest, Holder, InventoryScope, Result, SqlState,
+    Urgency,
 };
 use pivotwell_scheduler::Location;
 
 use super::Storage;
-use super::reading::{file_of, holders_of};
+use super::reading::{file_on, holders_of};
 
 impl Storage {
     /// A file of which nothing could be learned is left out.
-    pub(super) async fn locate(self, files: Vec<FileId>) -> Vec<(FileId, Location)> {
+    pub(super) async fn ask_disks_for(&self, files: Vec<FileId>) -> Vec<(FileId, Location)> {
         let members = self.0.disk_registry.borrow().members.clone();
         let (workers, request) = (&self.0.workers, &FileRequest::Lacks(files.clone()));
         // After a partition, a new connection gets through long before a worker's stream does.
@@ -58,13 +59,15 @@ impl Storage {
         files: BTreeSet<FileId>,
         disks: &[Arc<Holder>],
     ) -> BTreeMap<FileId, Vec<Arc<Holder>>> {
+        let scope = InventoryScope::Of(files.iter().copied().collect());
+        let request = &FileRequest::Inventory { fence: false, scope };
         let asking = disks.iter().filter(|_| !files.is_empty()).map(|holder| async move {
-            (self.0.workers.ask(holder, FileRequest::Inventory { fence: false }).await, holder)
+            (self.0.workers.ask(holder, request.clone()).await, holder)
         });
         let mut damaged = BTreeMap::<_, Vec<_>>::new();
         for (answer, holder) in join_all(asking).await {
             let Ok(FileReply::Inventory(inventory)) = answer else { continue };
-            for (file, ..) in inventory.copies.iter().filter(|it| files.contains(&it.0)) {
+            for (file, ..) in &inventory.copies {
                 damaged.entry(*file).or_default().push(holder.clone());
             }
         }
@@ -75,14 +78,7 @@ impl Storage {
     /// Has one of `holders` join their good blocks, as the keeper would too late for this query.
     async fn salvage(&self, id: FileId, holders: Vec<Arc<Holder>>) -> Option<Arc<Holder>> {
         let manifests = self.blocking(|storage| storage.0.catalog.manifests()).await.ok()?;
-        let (table, entry) = manifests.tables.values().find_map(|table| {
-            table.entries().find(|entry| entry.id == id).map(|entry| (&table.name, entry))
-        })?;
-        let (mut file, target) = (
-            file_of(table, entry, &manifests, &self.0.disk_registry.borrow()),
-            holders.first()?.clone(),
-        );
-        file.stored.as_mut()?.holders = holders;
+        let (target, file) = (holders.first()?.clone(), file_on(id, holders, &manifests)?);
         let request = FileRequest::Keep { file: file.into(), urgency: Urgency::Statement };
         self.0.workers.ask(&target, request).await.ok().map(|_| target)
     }
@@ -98,11 +94,10 @@ impl Storage {
             (self.0.catalog.manifests()?, self.0.disk_registry.borrow());
         let mut locations: BTreeMap<_, _> =
             files.iter().map(|&it| (it, Location::Nowhere)).collect();
-        let entries =
-            manifests.tables.values().flat_map(|it| it.entries().map(move |e| (&it.name, e)));
-        for (table, entry) in entries.filter(|(_, entry)| files.contains(&entry.id)) {
-            let location = entry.id.location(table);
-            let mut away = holders_of(entry, &manifests, &disk_registry);
+        for id in files {
+            let Some(listed) = manifests.files.get(id) else { continue };
+            let location = file_on(id, Vec::new(), &manifests).unwrap_or_default().location;
+            let mut away = holders_of(listed.holders(), &manifests, &disk_registry);
             away.retain(|holder| !answered.contains_key(&holder.disk));
             let (replaced, silent): (Vec<_>, Vec<_>) = away.iter().partition(|holder| {
                 answered.values().any(|it| it.address == holder.address || it.name == holder.name)
@@ -112,7 +107,7 @@ impl Storage {
                 let error = Error::new(SqlState::IO_ERROR, message)
                     .with_detail(format!("{} has one, and does not answer.", away.name))
                     .with_hint("Start that worker. No data is lost unless its disk is.");
-                locations.insert(entry.id, Location::Away { error, silent: silent.len() });
+                locations.insert(id, Location::Away { error, silent: silent.len() });
             }
         }
         Ok(locations)

@@ -1,32 +1,47 @@
 //! The catalog's own maintenance, and what an administrator can ask for.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use pivotwell_catalog::{Manifests, is_uncommitted};
 use pivotwell_protocol::{
+<<<<<<< main
     CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory,
     Result, SqlState,
 };
 use pivotwell_replication::{Epochs, Fate, ReplicaSet};
+||||||| base
+use pivotwell_catalog::is_uncommitted;
+use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Result, SqlState};
+use pivotwell_replication::Fate;
+=======
+    Error, FileReply, FileRequest, Health, Inventory, InventoryScope, Result, SqlState,
+};
+use pivotwell_replication::Fate;
+>>>>>>> growth
 
 use super::Storage;
 
 /// After this long without a report, a coordinator's writes are given up and its pins lapse.
 const SILENT_COORDINATOR: Duration = Duration::from_secs(10);
+/// Commits wait for one purge, and queries for its being read back. So a large table goes in many.
+const FILES_A_PURGE: usize = 1024;
+/// So that a large table which has been dropped holds up no repair.
+const MOST_PURGED_A_ROUND: usize = 16 * FILES_A_PURGE;
 
 impl Storage {
     /// The keeper first forgets the files that nothing needs any more, which makes them orphans.
-    /// Returns the revision after that.
-    pub(super) fn prepare_round(&self, keeper: bool) -> Result<u64> {
+    /// Returns the manifests after that.
+    pub(super) fn prepare_round(&self, keeper: bool) -> Result<Arc<Manifests>> {
         let catalog = &self.0.catalog;
         catalog.refresh()?;
         let (manifests, own) = (catalog.manifests()?, self.epoch());
         if !keeper
             || !self.0.disk_registry.borrow().members.values().any(|member| member.reconciled)
         {
-            return Ok(manifests.revision);
+            return Ok(manifests);
         }
         // A table shows here no later than its manifest does.
         catalog.refresh()?;
@@ -36,30 +51,78 @@ impl Storage {
             self.report()?;
         }
         let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
+<<<<<<< main
         let mut in_transit = self.0.in_transit.lock();
         in_transit.catch_up(catalog)?;
         // The replicas must first know which backups are still kept.
         let may_purge = catalog.late_commit_wanted().is_none();
         let mut ended = Vec::new();
+||||||| base
+        // Only a query's first owner pins its files.
+        let has_all_pins = !catalog.roll()?.has_query_in_transit();
+        let mut ended = Vec::new();
+=======
+        // Only a query's first owner pins its files.
+        let has_all_pins = !catalog.roll()?.has_query_in_transit();
+        let (mut ended, mut may_purge) = (Vec::new(), MOST_PURGED_A_ROUND);
+>>>>>>> growth
         for (&table, manifest) in &manifests.tables {
+<<<<<<< main
             let oldest_read = epochs.oldest_read(table).min(in_transit.oldest_read(manifest));
             let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
             let has_spent = match manifest.entries().next() {
                 Some(first) if is_uncommitted(table) => {
                     ended.extend((epochs.fate(first.id) != Fate::Wait).then_some(first.id.write));
                     false
+||||||| base
+            let oldest_read = epochs.oldest_read(table);
+            let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
+            let has_spent = match manifest.entries().next() {
+                Some(first) if is_uncommitted(table) => {
+                    ended.extend((epochs.fate(first.id) != Fate::Wait).then_some(first.id.write));
+                    false
+=======
+            if is_uncommitted(table)
+                && let Some(first) = manifest.files.iter().find_map(|entry| entry.stored_id())
+            {
+                ended.extend((epochs.fate(first) != Fate::Wait).then_some(first.write));
+                continue;
+            }
+            let oldest_read = epochs.oldest_read(table);
+            let purge = |files: &[_]| catalog.manifest_store().purge(table, oldest_read, files);
+            if manifest.is_empty() && manifest.dropped.is_some_and(|at| at <= oldest_read) {
+                purge(&[])?;
+            } else if has_all_pins {
+                let spent =
+                    Vec::from_iter(manifests.spent_files(manifest, oldest_read).take(may_purge));
+                may_purge -= spent.len();
+                for some in spent.chunks(FILES_A_PURGE) {
+                    purge(some).and_then(|()| catalog.manifests())?;
+>>>>>>> growth
                 }
+<<<<<<< main
                 Some(_) => may_purge && manifest.entries().any(is_spent),
                 None => manifest.dropped.is_some_and(|at| at <= oldest_read),
             };
             if has_spent {
                 catalog.purge(table, oldest_read)?;
+||||||| base
+                Some(_) => has_all_pins && manifest.entries().any(is_spent),
+                None => manifest.dropped.is_some_and(|at| at <= oldest_read),
+            };
+            if has_spent {
+                catalog.purge(table, oldest_read)?;
+=======
+>>>>>>> growth
             }
         }
-        if !ended.is_empty() {
-            catalog.release(&ended)?;
+        if may_purge == 0 {
+            self.0.round_wanted.notify_one();
         }
-        Ok(catalog.manifests()?.revision)
+        if !ended.is_empty() {
+            catalog.manifest_store().release(&ended)?;
+        }
+        catalog.manifests()
     }
 
     /// Every coordinator times the others' silences, by its own clock, and the keeper ends them.
@@ -153,7 +216,28 @@ impl Storage {
             if retiring {
                 storage.check_can_do_without(&worker)?;
             }
+<<<<<<< main
             catalog.set_retiring(&worker, retiring, &by)?;
+||||||| base
+            if !catalog.set_retiring(&worker, retiring)? {
+                return Err(Error::new(
+                    SqlState::UNDEFINED_OBJECT,
+                    format!("there is no worker \"{worker}\""),
+                )
+                .with_hint("SELECT name FROM system.workers lists the workers."));
+            }
+=======
+            if !catalog.set_retiring(&worker, retiring)? {
+                return Err(Error::new(
+                    SqlState::UNDEFINED_OBJECT,
+                    format!("there is no worker \"{worker}\""),
+                )
+                .with_hint("SELECT name FROM system.workers lists the workers."));
+            }
+            if retiring {
+                storage.0.roster.lock().forget(&worker);
+            }
+>>>>>>> growth
             storage.0.disk_registry.send_modify(|disk_registry| {
                 for member in
                     disk_registry.members.values_mut().filter(|it| it.holder.name == worker)
@@ -201,7 +285,8 @@ impl Storage {
         let manifests = self.blocking(|storage| storage.0.catalog.manifests()).await?;
         let members = self.0.disk_registry.borrow().members.clone();
         let asking = members.values().filter(|member| member.live).map(|member| {
-            self.0.workers.ask(&member.holder, FileRequest::Inventory { fence: false })
+            let request = FileRequest::Inventory { fence: false, scope: InventoryScope::All };
+            self.0.workers.ask(&member.holder, request)
         });
         let mut found = HashSet::new();
         for answer in join_all(asking).await {
@@ -210,8 +295,9 @@ impl Storage {
             }
         }
         let tables = self.0.catalog.tables().into_iter().filter_map(|table| {
-            let files = manifests.tables.get(&table.id)?.files();
-            let missing = files.filter(|entry| !found.contains(&entry.id)).count();
+            let files = manifests.tables.get(&table.id)?.files.iter();
+            let missing =
+                files.filter_map(|it| it.stored_id()).filter(|id| !found.contains(id)).count();
             (missing > 0).then(|| (table.definition.name.clone(), missing))
         });
         Ok(tables.collect())

@@ -1,7 +1,7 @@
 //! Gives a query the files of its stored tables, as of one revision.
 //!
-//! A listing is pinned for as long as anything in this process holds one of its files. So no query
-//! has to be told to let go, however it ends.
+//! All queries share one snapshot of a table until it changes. A snapshot is pinned for as long as
+//! anything in this process holds it. So no query has to be told to let go, however it ends.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
@@ -9,39 +9,103 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+<<<<<<< main
 use pivotwell_catalog::{Entry, Manifest, Manifests, Table, is_uncommitted};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{
     DiskId, Error, File, Holder, Result, SqlState, Stored, WriteId, count_zones,
 };
 use pivotwell_sql::tables::{FileCounts, StoredFiles, runs};
+||||||| base
+use pivotwell_catalog::{Entry, Manifest, Manifests, Table};
+use pivotwell_planner::query::ListedFile;
+use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored, count_zones};
+use pivotwell_sql::tables::{FileCounts, StoredFiles};
+=======
+use parking_lot::MutexGuard;
+use pivotwell_catalog::{Manifest, Manifests, Table};
+use pivotwell_protocol::{
+    DiskId, Error, File, FileId, Holder, Result, SqlState, Stored, count_zones,
+};
+use pivotwell_replication::Placement;
+use pivotwell_scheduler::Location;
+use pivotwell_snapshot::{FileEntry, FileSource, SnapshotName, StoredTable, TableSnapshot};
+use pivotwell_sql::tables::{FileCounts, StoredFiles};
+>>>>>>> growth
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, Member};
+use crate::driver::FileDirectory;
 
 const FOR_ANY_DISK: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
-pub(super) struct Listings {
-    /// By table.
-    latest: HashMap<i64, (Version, Arc<Vec<ListedFile>>)>,
-    pins: Vec<Pin>,
+pub(super) struct Snapshots {
+    /// By table, each with the revision of its manifest.
+    latest: HashMap<i64, (u64, Arc<Pin>)>,
+    /// Each with its table and its revision.
+    pins: Vec<(i64, u64, Weak<Pin>)>,
 }
 
-/// The manifest's revision and the disk registry's version.
-type Version = (u64, u64);
-
 struct Pin {
-    table: i64,
-    revision: u64,
-    files: Vec<Weak<File>>,
+    storage: Storage,
+    /// Its manifest's. Seeded samples go by it, so it does not follow a renaming.
+    table_name: String,
+}
+
+impl StoredTable for Pin {
+    fn file_of(&self, entry: &FileEntry) -> File {
+        let holders = entry.stored_id().map(|id| self.storage.listed_holders(id));
+        file_of(&self.table_name, entry, holders.unwrap_or_default())
+    }
+}
+
+impl FileDirectory for Storage {
+    fn locate(&self, files: Vec<FileId>) -> BoxFuture<'_, Vec<(FileId, Location)>> {
+        self.ask_disks_for(files).boxed()
+    }
+
+    fn writable(&self) -> Vec<Arc<Holder>> {
+        self.0.disk_registry.borrow().writable()
+    }
+
+    fn further_holders(&self, file: &Stored) -> Vec<Arc<Holder>> {
+        let mut listed = self.listed_holders(file.id);
+        listed.retain(|holder| {
+            file.holders.iter().all(|known| known.disk != holder.disk)
+                && self.0.disk_registry.borrow().serves(holder.disk)
+        });
+        listed
+    }
+
+    fn attach(&self, snapshot: &mut TableSnapshot) -> Result<()> {
+        let catalog = &self.0.catalog;
+        let (table, revision, own) = match snapshot.name().clone() {
+            SnapshotName::Inline => return Ok(()),
+            SnapshotName::Listed { digest } => {
+                return snapshot.attach(catalog.listing(digest)?, None);
+            }
+            SnapshotName::Stored { table, revision, own } => (table, revision, own),
+        };
+        catalog.refresh()?;
+        let manifest = catalog.manifests()?.tables.get(&table).cloned().unwrap_or_default();
+        let pin = self.add_pin(&mut self.0.snapshots.lock(), table, &manifest, revision);
+        let committed = catalog.manifest_store().files_as_of(table, &manifest, revision)?;
+        snapshot.attach(committed.apply(&[], own.to_vec()), Some(pin))
+    }
 }
 
 impl StoredFiles for Storage {
+<<<<<<< main
     fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Arc<Vec<ListedFile>>>>> {
+||||||| base
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>> {
+=======
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<TableSnapshot>>> {
+>>>>>>> growth
         async move {
             self.await_disks().await?;
-            self.blocking(move |storage| storage.list(&tables)).await
+            self.blocking(move |storage| storage.snapshots_of(&tables)).await
         }
         .boxed()
     }
@@ -54,9 +118,11 @@ impl StoredFiles for Storage {
         let manifests = self.0.catalog.manifests()?;
         let manifest = manifest_of(&manifests, table)?;
         Ok(FileCounts {
-            files: manifest.files().count() as u64,
+            files: manifest.files.summary().files,
             copies: Some(manifest.layout.copies as u64),
-            bytes: Some(manifest.files().map(|entry| entry.description.size).sum()),
+            bytes: Some(manifest.files.summary().size),
+            unsorted_rows: (!manifest.layout.clustering.columns.is_empty())
+                .then(|| manifest.unsorted_rows()),
             ..FileCounts::default()
         })
     }
@@ -95,6 +161,7 @@ impl Storage {
             writable.max(disk_registry.zones_needed)
         };
         let has_zones = members.values().any(|member| member.holder.zone.is_some());
+<<<<<<< main
         let (mut counts, staying_workers) = (BTreeMap::new(), manifests.staying_workers());
         for manifest in manifests.tables.values() {
             let is_short = |entry: &&Entry| {
@@ -105,11 +172,36 @@ impl Storage {
                     // A table that has lost a file can be dropped, and must then stop counting.
                     0 => entry.replaced.or(manifest.dropped).is_none(),
                     left => left < copies || has_zones && count_zones(serving) < zones.min(copies),
+||||||| base
+        let mut counts = BTreeMap::new();
+        for manifest in manifests.tables.values() {
+            let copies = manifest.layout.copies;
+            let is_short = |entry: &&Entry| {
+                let holders = entry.holders.iter().filter_map(|disk| members.get(disk));
+                let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
+                match serving.clone().count() {
+                    // A table that has lost a file can be dropped, and must then stop counting.
+                    0 => entry.replaced.or(manifest.dropped).is_none(),
+                    left => left < copies || has_zones && count_zones(serving) < zones.min(copies),
+=======
+        let (tables, mut counts) = (self.0.catalog.tables(), BTreeMap::new());
+        // A manifest keeps the name that its table had first.
+        let names: HashMap<_, _> = tables.iter().map(|it| (it.id, &it.definition.name)).collect();
+        for (&Placement { copies, ref holders }, group) in manifests.files.groups() {
+            let holders = holders.iter().filter_map(|disk| members.get(disk));
+            let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
+            let left = serving.clone().count();
+            if left >= copies && !(has_zones && count_zones(serving) < zones.min(copies)) {
+                continue;
+            }
+            for (table, is_replaced, files) in group.counts() {
+                let Some(manifest) = manifests.tables.get(&table) else { continue };
+                // A table that has lost a file can be dropped, and must then stop counting.
+                if left > 0 || !is_replaced && manifest.dropped.is_none() {
+                    let name = names.get(&table).copied().unwrap_or(&manifest.name);
+                    *counts.entry(name.clone()).or_default() += files;
+>>>>>>> growth
                 }
-            };
-            let short = manifest.entries().filter(is_short).count() as u64;
-            if short > 0 {
-                *counts.entry(manifest.name.clone()).or_default() += short;
             }
         }
         counts
@@ -131,6 +223,7 @@ impl Storage {
         self.await_catalog().await
     }
 
+<<<<<<< main
     fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Arc<Vec<ListedFile>>>> {
         let mut listings = self.0.listings.lock();
         let manifests = self.0.catalog.manifests()?;
@@ -147,21 +240,76 @@ impl Storage {
             listings.pins.push(Pin { table: table.id, revision: manifest.changed, files: held });
             listings.latest.insert(table.id, (version, files.clone()));
             Ok(files)
-        });
-        listed.collect()
-    }
-
-    /// The revision before which nothing will be listed, and the tables that are read as of an
-    /// earlier one.
-    pub(super) fn pins(&self) -> Result<(u64, BTreeMap<i64, u64>)> {
+||||||| base
+    fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
         let mut listings = self.0.listings.lock();
         let manifests = self.0.catalog.manifests()?;
+        let listed = tables.iter().map(|table| {
+            let (manifest, disk_registry) =
+                (manifest_of(&manifests, table)?, self.0.disk_registry.borrow());
+            let version = (manifest.changed, disk_registry.version);
+            if let Some((_, files)) = listings.latest.get(&table.id).filter(|it| it.0 == version) {
+                return Ok(files.clone());
+            }
+            let files =
+                Arc::new(list(&table.definition.name, manifest, &manifests, &disk_registry));
+            let held = files.iter().map(|listed| Arc::downgrade(&listed.file)).collect();
+            listings.pins.push(Pin { table: table.id, revision: manifest.changed, files: held });
+            listings.latest.insert(table.id, (version, files.clone()));
+            Ok(files)
+=======
+    fn snapshots_of(&self, tables: &[Arc<Table>]) -> Result<Vec<TableSnapshot>> {
+        let (mut snapshots, manifests) = self.lock_snapshots()?;
+        let pinned = tables.iter().map(|table| {
+            let manifest = manifest_of(&manifests, table)?;
+            let revision = manifest.changed;
+            let shared = snapshots.latest.remove(&table.id).filter(|(of, _)| *of == revision);
+            let pin = shared.map_or_else(
+                || self.add_pin(&mut snapshots, table.id, manifest, revision),
+                |(_, pin)| pin,
+            );
+            snapshots.latest.insert(table.id, (revision, pin.clone()));
+            let name = SnapshotName::Stored { table: table.id, revision, own: Arc::default() };
+            let fields = manifest.layout.fields.by_zone_key(&table.definition.schema);
+            Ok(TableSnapshot::stored(name, manifest.files.clone(), fields, pin))
+>>>>>>> growth
+        });
+<<<<<<< main
+        listed.collect()
+||||||| base
+        let listed: Vec<_> = listed.collect::<Result<_>>()?;
+        drop(listings);
+        Ok(listed.iter().map(|files| files.to_vec()).collect())
+=======
+        pinned.collect()
+>>>>>>> growth
+    }
+
+    /// The manifests are taken under the lock, so that none is pinned that is older than a horizon
+    /// which has been reported.
+    fn lock_snapshots(&self) -> Result<(MutexGuard<'_, Snapshots>, Arc<Manifests>)> {
+        self.0.catalog.manifests()?;
+        Ok((self.0.snapshots.lock(), self.0.catalog.manifest_store().last_read()))
+    }
+
+    fn add_pin(&self, to: &mut Snapshots, table: i64, of: &Manifest, revision: u64) -> Arc<Pin> {
+        let pin = Arc::new(Pin { storage: self.clone(), table_name: of.name.clone() });
+        to.pins.push((table, revision, Arc::downgrade(&pin)));
+        pin
+    }
+
+    /// The revision before which nothing will be pinned, and the tables that are read as of an
+    /// earlier one.
+    pub(super) fn pins(&self) -> Result<(u64, BTreeMap<i64, u64>)> {
+        let (mut snapshots, manifests) = self.lock_snapshots()?;
         let changed = |table: &i64| manifests.tables.get(table).map(|manifest| manifest.changed);
-        listings.latest.retain(|table, (version, _)| changed(table) == Some(version.0));
-        listings.pins.retain(|pin| pin.files.iter().any(|file| file.strong_count() > 0));
+        snapshots.latest.retain(|table, (revision, _)| changed(table) == Some(*revision));
+        snapshots.pins.retain(|(.., pin)| pin.strong_count() > 0);
         let mut pinned = BTreeMap::new();
-        for pin in listings.pins.iter().rev().filter(|it| changed(&it.table) != Some(it.revision)) {
-            pinned.insert(pin.table, pin.revision);
+        for &(table, revision, _) in snapshots.pins.iter().filter(|it| changed(&it.0) != Some(it.1))
+        {
+            let oldest = pinned.entry(table).or_insert(revision);
+            *oldest = revision.min(*oldest);
         }
         for (table, added) in self.commits_of_open_writes(&manifests) {
             pinned.entry(table).and_modify(|it| *it = added.min(*it)).or_insert(added);
@@ -169,6 +317,7 @@ impl Storage {
         Ok((manifests.revision, pinned))
     }
 
+<<<<<<< main
     /// The tables that have files of open writes, each with the revision that added the first. A query
     /// that outlives its transaction keeps that one's writes open, and has no other pin on their files.
     fn commits_of_open_writes(&self, manifests: &Manifests) -> Vec<(i64, u64)> {
@@ -187,16 +336,20 @@ impl Storage {
     /// Has running queries told of each file whose holders have changed since it was `pinned`.
     pub(super) fn publish_moves(&self, pinned: &BTreeMap<i64, u64>) -> Result<()> {
         let (manifests, mut moved) = (self.0.catalog.manifests()?, HashMap::new());
+||||||| base
+    /// Has running queries told of each file whose holders have changed since it was `pinned`.
+    pub(super) fn publish_moves(&self, pinned: &BTreeMap<i64, u64>) -> Result<()> {
+        let (manifests, mut moved) = (self.0.catalog.manifests()?, HashMap::new());
+=======
+    /// As the catalog was last read, those that serve first.
+    fn listed_holders(&self, id: FileId) -> Vec<Arc<Holder>> {
+        let manifests = self.0.catalog.manifest_store().last_read();
+        let Some(file) = manifests.files.get(id) else { return Vec::new() };
+>>>>>>> growth
         let disk_registry = self.0.disk_registry.borrow();
-        for (table, &revision) in pinned {
-            let entries = manifests.tables.get(table).into_iter().flat_map(|it| it.entries());
-            let changed = entries.filter(|entry| entry.changed > revision);
-            moved.extend(
-                changed.map(|entry| (entry.id, holders_of(entry, &manifests, &disk_registry))),
-            );
-        }
-        self.0.driver.file_locations.replace(moved);
-        Ok(())
+        let mut holders = holders_of(file.holders(), &manifests, &disk_registry);
+        holders.sort_by_key(|holder| !disk_registry.serves(holder.disk));
+        holders
     }
 }
 
@@ -209,6 +362,7 @@ pub(super) fn manifest_of<'a>(manifests: &'a Manifests, table: &Table) -> Result
     })
 }
 
+<<<<<<< main
 /// Each file's first holder is the one that is to scan it: of those that serve, the one that has
 /// been given least of this table.
 fn list(
@@ -239,8 +393,39 @@ fn list(
     listed.collect()
 }
 
+||||||| base
+/// Each file's first holder is the one that is to scan it: of those that serve, the one that has
+/// been given least of this table.
+fn list(
+    table: &str,
+    manifest: &Manifest,
+    all: &Manifests,
+    disk_registry: &DiskRegistry,
+) -> Vec<ListedFile> {
+    let mut given = HashMap::<DiskId, u64>::new();
+    let listed = manifest.numbered_files().map(|(entry, numbers)| {
+        let mut file = file_of(table, entry, all, disk_registry);
+        if let Some(Stored { holders, row_numbers, .. }) = &mut file.stored {
+            *row_numbers = numbers;
+            holders
+                .sort_by_key(|it| (!disk_registry.serves(it.disk), given.get(&it.disk).copied()));
+            if let Some(first) = holders.first() {
+                *given.entry(first.disk).or_default() += file.size.0;
+            }
+        }
+        ListedFile {
+            file: Arc::new(file),
+            row_groups: entry.description.row_groups.clone(),
+            zones: entry.description.zones.clone(),
+        }
+    });
+    listed.collect()
+}
+
+=======
+>>>>>>> growth
 pub(super) fn holders_of(
-    entry: &Entry,
+    disks: &[DiskId],
     all: &Manifests,
     disk_registry: &DiskRegistry,
 ) -> Vec<Arc<Holder>> {
@@ -251,20 +436,22 @@ pub(super) fn holders_of(
             Arc::new(Holder { disk, name: format!("disk {disk}"), ..Holder::default() })
         }
     };
-    entry.holders.iter().map(holder).collect()
+    disks.iter().map(holder).collect()
 }
 
-pub(super) fn file_of(
-    table: &str,
-    entry: &Entry,
-    all: &Manifests,
-    disk_registry: &DiskRegistry,
-) -> File {
-    let (holders, checksum) = (holders_of(entry, all, disk_registry), entry.description.checksum);
-    File {
-        location: entry.id.location(table),
-        size: entry.description.size,
-        stored: Some(Stored { id: entry.id, checksum, holders, row_numbers: Vec::new() }),
-        ..File::default()
+/// What a worker needs to read a file from these holders. `None` if no manifest has it.
+pub(super) fn file_on(id: FileId, holders: Vec<Arc<Holder>>, all: &Manifests) -> Option<File> {
+    let file = all.files.get(id)?;
+    Some(file_of(&all.tables.get(&file.table)?.name, &file.entry, holders))
+}
+
+fn file_of(table: &str, FileEntry { record, .. }: &FileEntry, holders: Vec<Arc<Holder>>) -> File {
+    match record.source {
+        FileSource::Listed(ref file) => File::clone(file),
+        FileSource::Stored { id, checksum } => {
+            let row_numbers = record.row_numbers.runs().to_vec();
+            let stored = Some(Stored { id, checksum, holders, row_numbers });
+            File { location: id.location(table), size: record.size, stored, ..File::default() }
+        }
     }
 }

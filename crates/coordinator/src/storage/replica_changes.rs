@@ -219,14 +219,4 @@ impl Storage {
         });
         renamed.chain(joined).chain(unseen).collect()
     }
-
-    async fn shorten_replicas(&self, set: &ReplicaSet) -> Result<()> {
-        for worker in set.workers().filter(|_| self.is_keeper()) {
-            let member = self.0.disk_registry.borrow().disk_of(worker).cloned();
-            if let Some(member) = member.filter(|it| it.serves() && it.replica.is_long) {
-                self.shorten_replica(&member).await?;
-            }
-        }
-        Ok(())
-    }
 }

@@ -1,10 +1,10 @@
-//! Asks every disk what it holds, has the keeper compare that with the catalog, and does as it says.
+//! Asks every disk what has changed, has the keeper compare that with the catalog, and does as it says.
 //!
 //! The order of the reads is what makes a round safe beside writes:
 //!
 //! 1. The revision, once the catalog knows which disks have changed. Only a copy that was listed by
 //!    then can be missed, and none is listed later on the strength of an earlier run.
-//! 2. The inventories.
+//! 2. The inventories: first of what has changed, and then of the files on the round's agenda.
 //! 3. The epochs. A write that had ended by then cannot commit later.
 //! 4. The manifests. A file of such a write that is in none of them is an orphan.
 
@@ -14,19 +14,25 @@ use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, join_all};
 use itertools::Itertools;
-use pivotwell_catalog::{Entry, Manifests, Period, Relisting, is_uncommitted};
+use pivotwell_catalog::{Manifests, Period, Relisting, is_uncommitted};
 use pivotwell_protocol::{
-    CommitId, DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Inventory, Result,
-    SqlState, Urgency,
+    CommitId, DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Inventory,
+    InventoryScope, Result, SqlState, Urgency,
 };
 use pivotwell_replication::{
+<<<<<<< main
     DiskState, Epochs, Fate, FileState, LocalRecord, Plan, Presence, ReplicaSet, Survey, Transfer,
+||||||| base
+    DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
+=======
+    Agenda, DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
+>>>>>>> growth
 };
 use pivotwell_transport::flight::stuck;
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, MOST_MISSED_INVENTORIES, Member};
-use super::reading::file_of;
+use super::reading::{file_on, holders_of};
 use crate::clock;
 
 /// Between rounds, when nothing asks for one and when something does. A large cluster takes longer.
@@ -49,6 +55,7 @@ struct Pause {
 }
 
 /// What the disks answered.
+#[derive(Default)]
 struct Asked {
     keeper: bool,
     /// Of the catalog, before they were asked.
@@ -57,6 +64,8 @@ struct Asked {
     /// Any other transfer had ended before the disks were asked.
     underway: BTreeSet<Transfer>,
     members: BTreeMap<DiskId, Member>,
+    /// The files that the round looks at, and each disk's copies of those.
+    agenda: BTreeSet<FileId>,
     inventories: BTreeMap<DiskId, Inventory>,
     /// Their workers have said that they cannot list them.
     unreadable: BTreeSet<DiskId>,
@@ -71,10 +80,13 @@ struct Asked {
 struct Errands {
     commit: Option<CommitId>,
     calls: BTreeMap<DiskId, Call>,
-    transfers: Vec<(Transfer, Arc<Holder>, Arc<File>)>,
+    transfers: Vec<Route>,
     /// The next round will have more to do.
     more: bool,
 }
+
+/// A transfer, its target, and the file with the disks to fetch it from.
+type Route = (Transfer, Arc<Holder>, Arc<File>);
 
 /// To one disk.
 struct Call {
@@ -108,8 +120,19 @@ impl Storage {
         let preparing = self.blocking(move |storage| {
             let members = storage.record_disks()?;
             storage.list_open_writes()?;
+<<<<<<< main
             Ok((members, storage.prepare_round(keeper)?, storage.0.catalog.manifests()?))
+||||||| base
+            Ok((members, storage.prepare_round(keeper)?))
+=======
+            let manifests = storage.prepare_round(keeper)?;
+            let mut discrepancies = storage.0.discrepancies.lock();
+            discrepancies.retain(|disk| members.get(&disk).is_some_and(|member| member.live));
+            discrepancies.follow(&manifests.files);
+            Ok((members, manifests))
+>>>>>>> growth
         });
+<<<<<<< main
         let (members, revision, manifests) = preparing.await?;
         let underway = self.0.underway.lock().clone();
         let hurries = std::mem::replace(is_copying, !underway.is_empty());
@@ -144,6 +167,45 @@ impl Storage {
             unanswered,
             last_holders: None,
         };
+||||||| base
+        let (members, revision) = preparing.await?;
+        let underway = self.0.underway.lock().clone();
+        let request = FileRequest::Inventory { fence: keeper };
+        let asking =
+            members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
+                (disk, self.ask_in_round(&member.holder, request.clone()).await)
+            });
+        let (mut inventories, mut unreadable, mut unanswered) =
+            <(BTreeMap<_, _>, BTreeSet<_>, BTreeSet<_>)>::default();
+        for (disk, answer) in join_all(asking).await {
+            match answer {
+                Some(Ok(FileReply::Inventory(it))) => drop(inventories.insert(disk, it)),
+                Some(Err(error)) if says_nothing_of_the_disk(&error) => _ = unanswered.insert(disk),
+                Some(_) => _ = unreadable.insert(disk),
+                None => {}
+            }
+        }
+        let asked = Asked {
+            keeper,
+            proven,
+            revision,
+            underway,
+            members,
+            inventories,
+            unreadable,
+            unanswered,
+        };
+=======
+        let (members, manifests) = preparing.await?;
+        let (revision, underway) = (manifests.revision, self.0.underway.lock().clone());
+        let live = members.iter().filter(|(_, member)| member.live);
+        let asking = live
+            .map(async |(&disk, member)| (disk, self.hear_changes(&member.holder, keeper).await));
+        let answers = join_all(asking).await;
+        let mut asked = Asked { keeper, proven, revision, underway, members, ..Asked::default() };
+        asked.take(answers);
+        let asked = self.ask_about_agenda(asked, manifests).await?;
+>>>>>>> growth
         let began = Instant::now();
         let Errands { commit, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
@@ -171,6 +233,7 @@ impl Storage {
         Ok(cost)
     }
 
+<<<<<<< main
     /// The disk first takes back those of the catalog's files that another catalog had it set aside.
     async fn take_inventory(
         &self,
@@ -191,6 +254,67 @@ impl Storage {
             }
         }
         answer
+||||||| base
+=======
+    /// Brings the discrepancies up to date with the disk. The inventory that it returns names no copy.
+    async fn hear_changes(&self, holder: &Holder, fence: bool) -> Option<Result<Inventory>> {
+        let (disk, mut scope) = (holder.disk, self.0.discrepancies.lock().next_scope(holder.disk));
+        loop {
+            let is_all = scope == InventoryScope::All;
+            let inventory = match self.ask_for_inventory(holder, fence, scope).await? {
+                Ok(inventory) => inventory,
+                failed => return Some(failed),
+            };
+            let (serial, replica, room) =
+                (inventory.serial, inventory.replica.clone(), inventory.room);
+            let noting = self.blocking(move |storage| {
+                let mut discrepancies = storage.0.discrepancies.lock();
+                if is_all {
+                    discrepancies.note_all(disk, inventory);
+                    return Ok(true);
+                }
+                Ok(discrepancies.note_changes(disk, &inventory))
+            });
+            if noting.await.ok()? {
+                return Some(Ok(Inventory { serial, replica, room, ..Inventory::default() }));
+            }
+            tracing::debug!(worker = holder.name, "a disk is asked for all its copies");
+            scope = InventoryScope::All;
+        }
+    }
+
+    /// Picks the round's files, and asks each disk that has or should have any of them.
+    async fn ask_about_agenda(&self, mut asked: Asked, manifests: Arc<Manifests>) -> Result<Asked> {
+        let picking = self.blocking(move |storage| {
+            let disks = storage.disk_states(&mut asked, &manifests);
+            let (known, turn) = (storage.0.discrepancies.lock(), rand::random());
+            Ok((Agenda::new(&manifests.files, &known, &disks, &asked.underway, turn), asked))
+        });
+        let (Agenda { files, questions }, mut asked) = picking.await?;
+        let asking = questions.into_iter().map(async |(disk, files)| {
+            let scope = InventoryScope::Of(files.into_iter().collect());
+            let answer = self.ask_for_inventory(&asked.members[&disk].holder, false, scope).await;
+            // Removals must rest on this keeper's own fence, and another may have fenced since.
+            let serial = asked.inventories[&disk].serial;
+            (disk, answer.map(|found| Ok(Inventory { serial, ..found? })))
+        });
+        let answers = join_all(asking).await;
+        asked.take(answers);
+        Ok(Asked { agenda: files, ..asked })
+    }
+
+    async fn ask_for_inventory(
+        &self,
+        holder: &Holder,
+        fence: bool,
+        scope: InventoryScope,
+    ) -> Option<Result<Inventory>> {
+        let answer = self.ask_in_round(holder, FileRequest::Inventory { fence, scope }).await?;
+        Some(answer.and_then(|reply| match reply {
+            FileReply::Inventory(inventory) => Ok(inventory),
+            _ => Err(Error::internal("a disk gave no inventory")),
+        }))
+>>>>>>> growth
     }
 
     /// `None` if the disk is slow to answer while another has come or gone, or waits to join. So one
@@ -238,6 +362,7 @@ impl Storage {
         }
         let mut errands = Errands::of_calls(&asked, &epochs);
         let disks = self.disk_states(&mut asked, &manifests);
+<<<<<<< main
         let (entries, files): (Vec<_>, Vec<_>) =
             file_states(&manifests, &epochs, asked.revision).unzip();
         let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
@@ -245,14 +370,27 @@ impl Storage {
         let is_any_retiring = disks.values().any(|disk| disk.retiring);
         asked.last_holders = is_any_retiring.then(|| pivotwell_replication::last_holders(&survey));
         self.record(&plan, &entries, &asked, &manifests, &set)?;
+||||||| base
+        let (entries, files): (Vec<_>, Vec<_>) =
+            file_states(&manifests, &epochs, asked.revision).unzip();
+        let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
+        let plan = pivotwell_replication::plan(&survey);
+        self.record(&plan, &entries, &asked, &manifests, &set)?;
+=======
+        let files = file_states(&asked, &manifests, &epochs);
+        let (index, underway) = (&manifests.files, &asked.underway);
+        let survey = Survey { index, disks: &disks, files: &files, underway };
+        let plan = pivotwell_replication::plan(&survey);
+        self.record(&plan, &files, &asked, &manifests, &set)?;
+>>>>>>> growth
         self.note_reconciled(&asked, &*catalog.manifests()?, &set);
         errands.more = !plan.relistings.is_empty();
         if asked.keeper {
             errands.commit =
                 self.fence_writers(&mut plan.strays, &epochs, &manifests, &set)?.or(errands.commit);
             errands.add_removals(&plan, &epochs);
-            errands.transfers = self.routes(&plan, &entries, &manifests);
-            errands.transfers.extend(self.salvages(&survey, &entries, &manifests));
+            errands.transfers = self.routes(&plan, &manifests);
+            errands.transfers.extend(self.salvages(&survey, &manifests));
         }
         // A disk that is told of a commit vouches for the catalog, so it must be a proven one.
         let is_proven = asked.proven.is_some() && asked.proven == catalog.proven_period();
@@ -312,6 +450,7 @@ impl Storage {
     }
 
     fn note_reconciled(&self, asked: &Asked, manifests: &Manifests, set: &ReplicaSet) {
+<<<<<<< main
         let mut held = BTreeMap::<DiskId, (u64, _)>::new();
         for manifest in manifests.tables.values() {
             for entry in manifest.entries() {
@@ -331,6 +470,24 @@ impl Storage {
         };
         let last_holders: Option<BTreeSet<_>> =
             asked.last_holders.as_ref().map(|disks| disks.iter().filter_map(name_of).collect());
+||||||| base
+        let mut held = BTreeMap::<DiskId, (u64, _)>::new();
+        for manifest in manifests.tables.values() {
+            for entry in manifest.entries() {
+                for &disk in &entry.holders {
+                    let (files, bytes) = held.entry(disk).or_default();
+                    // A kept file may be deleted before the next round, so it is not claimed.
+                    if entry.replaced.or(manifest.dropped).is_none() {
+                        (*files, *bytes) = (*files + 1, entry.description.size + *bytes);
+                    }
+                }
+            }
+        }
+=======
+        // A kept file may be deleted before the next round, so it is not claimed.
+        let dropped = manifests.tables.iter().filter(|(_, it)| it.dropped.is_some());
+        let in_use = manifests.files.in_use(dropped.map(|(id, _)| *id));
+>>>>>>> growth
         self.0.disk_registry.send_modify(|disk_registry| {
             disk_registry.zones_needed = super::zones::needed(&asked.members, manifests, set);
             for (disk, member) in &mut disk_registry.members {
@@ -343,12 +500,24 @@ impl Storage {
                     self.0.review_wanted.notify_one();
                     disk_registry.version += 1;
                 }
+<<<<<<< main
                 member.is_listed = manifests.disks.contains_key(disk);
                 member.retiring = manifests.is_retiring(&member.holder);
                 member.is_needed = held.contains_key(disk)
                     || set.contains(&member.holder.name)
                     || last_holders.as_ref().is_none_or(|it| it.contains(&member.holder.name));
                 (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
+||||||| base
+                member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
+                member.is_needed = held.contains_key(disk) || set.contains(&member.holder.name);
+                (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
+=======
+                member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
+                member.is_needed =
+                    manifests.files.listed_on(*disk).files > 0 || set.contains(&member.holder.name);
+                let held = in_use.get(disk).copied().unwrap_or_default();
+                (member.files, member.bytes) = (held.files, held.bytes);
+>>>>>>> growth
             }
         });
     }
@@ -387,7 +556,7 @@ impl Storage {
     fn record(
         &self,
         plan: &Plan,
-        entries: &[(i64, &Entry)],
+        files: &[FileState<'_>],
         asked: &Asked,
         all: &Manifests,
         set: &ReplicaSet,
@@ -400,76 +569,59 @@ impl Storage {
         // The catalog keeps a replica's former name until the set has its new one.
         let seen = answered.filter(|it| is_news(it) && asked.former_name(it, all, set).is_none());
         let seen = Vec::from_iter(seen);
-        let listed: BTreeSet<_> = entries.iter().flat_map(|(_, entry)| &entry.holders).collect();
         let is_spent = |disk: &&DiskId| {
             let since = asked.members.get(disk).map_or(Some(self.0.started), |it| it.missed_since);
             let long_gone = since.is_some_and(|since| since.elapsed() > self.0.repair_after);
-            asked.keeper && long_gone && !listed.contains(disk) && !all.disks[disk].retiring
+            let is_listed = all.files.listed_on(**disk).files > 0;
+            asked.keeper && long_gone && !is_listed && !all.disks[disk].retiring
         };
         let mut gone: Vec<_> = all.disks.keys().filter(is_spent).copied().collect();
         let awaited = super::zones::awaited(&asked.members, all, set);
         gone.retain(|disk| !awaited.contains(disk));
         if !(seen.is_empty() && gone.is_empty()) && self.is_proven() {
-            self.0.catalog.note_disks(&seen, &gone)?;
+            self.0.catalog.manifest_store().note_disks(&seen, &gone)?;
         }
-        let relistings = plan.relistings.iter().map(|(position, holders)| {
-            let (table, Entry { id, changed, .. }) = entries[*position];
-            Relisting { table, file: *id, changed: *changed, holders: holders.clone() }
+        let relistings = plan.relistings.iter().filter_map(|(position, holders)| {
+            let (file, mut holders) = (files[*position].id, holders.clone());
+            // Scans prefer a file's first holder, and a new disk must become that for its share.
+            let turn = file.turn().checked_rem(holders.len());
+            holders.rotate_left(turn.unwrap_or(0));
+            let listed = all.files.get(file)?;
+            Some(Relisting { table: listed.table, file, changed: listed.changed, holders })
         });
-        match plan.relistings.is_empty() {
-            true => Ok(()),
-            false => self.0.catalog.relist(&relistings.collect::<Vec<_>>()),
-        }
+        self.0.catalog.manifest_store().relist(&Vec::from_iter(relistings))
     }
 
-    fn routes(
-        &self,
-        plan: &Plan,
-        entries: &[(i64, &Entry)],
-        manifests: &Manifests,
-    ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
-        let disk_registry = self.0.disk_registry.borrow();
-        let routes = plan.transfers.iter().filter_map(|&(position, transfer)| {
-            let (table, entry) = entries[position];
-            let mut file =
-                file_of(&manifests.tables.get(&table)?.name, entry, manifests, &disk_registry);
-            file.stored.as_mut()?.holders.sort_by_key(|holder| holder.disk != transfer.source);
-            Some((
-                transfer,
-                disk_registry.members.get(&transfer.target)?.holder.clone(),
-                Arc::new(file),
-            ))
+    fn routes(&self, plan: &Plan, manifests: &Manifests) -> Vec<Route> {
+        let routes = plan.transfers.iter().filter_map(|&(_, transfer)| {
+            let mut sources = manifests.files.get(transfer.file)?.holders().to_vec();
+            sources.sort_by_key(|&disk| disk != transfer.source);
+            self.route(transfer, &sources, manifests)
         });
         routes.collect()
     }
 
     /// The first disk of each is to make a good copy of the blocks that any of them can read.
-    fn salvages(
-        &self,
-        survey: &Survey<'_>,
-        entries: &[(i64, &Entry)],
-        manifests: &Manifests,
-    ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
-        let (disk_registry, mut tried) = (self.0.disk_registry.borrow(), self.0.salvaged.lock());
+    fn salvages(&self, survey: &Survey<'_>, manifests: &Manifests) -> Vec<Route> {
+        let mut tried = self.0.salvaged.lock();
         tried.retain(|_, at| at.elapsed() < BETWEEN_SALVAGES);
         let salvageable = pivotwell_replication::salvageable(survey);
         let routes = salvageable.iter().filter_map(|(position, disks)| {
-            let (table, entry) = entries[*position];
-            let transfer = Transfer { file: entry.id, target: disks[0], source: disks[1] };
+            let file = survey.files[*position].id;
+            let transfer = Transfer { file, target: disks[0], source: disks[1] };
             if tried.contains_key(&transfer) || self.0.underway.lock().contains(&transfer) {
                 return None;
             }
             tried.insert(transfer, Instant::now());
-            let damaged = Entry { holders: disks.clone(), ..entry.clone() };
-            let file =
-                file_of(&manifests.tables.get(&table)?.name, &damaged, manifests, &disk_registry);
-            Some((
-                transfer,
-                disk_registry.members.get(&transfer.target)?.holder.clone(),
-                Arc::new(file),
-            ))
+            self.route(transfer, disks, manifests)
         });
         routes.collect()
+    }
+
+    fn route(&self, transfer: Transfer, sources: &[DiskId], all: &Manifests) -> Option<Route> {
+        let disk_registry = self.0.disk_registry.borrow();
+        let file = file_on(transfer.file, holders_of(sources, all, &disk_registry), all)?;
+        Some((transfer, disk_registry.members.get(&transfer.target)?.holder.clone(), file.into()))
     }
 
     async fn make_call(&self, call: Call, remember: &Option<FileRequest>) {
@@ -507,6 +659,19 @@ impl Storage {
 }
 
 impl Asked {
+    /// Each answer takes the place of the disk's earlier one.
+    fn take(&mut self, answers: Vec<(DiskId, Option<Result<Inventory>>)>) {
+        for (disk, answer) in answers {
+            self.inventories.remove(&disk);
+            match answer {
+                Some(Ok(inventory)) => drop(self.inventories.insert(disk, inventory)),
+                Some(Err(it)) if says_nothing_of_the_disk(&it) => _ = self.unanswered.insert(disk),
+                Some(Err(_)) => _ = self.unreadable.insert(disk),
+                None => {}
+            }
+        }
+    }
+
     /// See [`Member::former_name`].
     fn former_name(&self, disk: &Holder, all: &Manifests, set: &ReplicaSet) -> Option<String> {
         let former = &all.disks.get(&disk.disk)?.holder.name;
@@ -553,6 +718,7 @@ pub(super) fn says_nothing_of_the_disk(error: &Error) -> bool {
     [SqlState::CONNECTION_FAILURE, SqlState::UNDEFINED_FILE].contains(&error.state)
 }
 
+<<<<<<< main
 /// Every file that the catalog knows, with its table. `revision` is from before the disks were asked.
 fn file_states<'a>(
     manifests: &'a Manifests,
@@ -573,6 +739,45 @@ fn file_states<'a>(
                 released: entry.changed <= oldest_read && !is_uncommitted(table),
             };
             ((table, entry), state)
+||||||| base
+/// Every file that the catalog knows, with its table. `revision` is from before the disks were asked.
+fn file_states<'a>(
+    manifests: &'a Manifests,
+    epochs: &'a Epochs,
+    revision: u64,
+) -> impl Iterator<Item = ((i64, &'a Entry), FileState<'a>)> {
+    manifests.tables.iter().flat_map(move |(&table, manifest)| {
+        let oldest_read = epochs.oldest_read(table);
+        manifest.entries().map(move |entry| {
+            let state = FileState {
+                id: entry.id,
+                size: entry.description.size,
+                copies: manifest.layout.copies,
+                holders: &entry.holders,
+                tended: entry.changed <= revision,
+                // A write may yet commit with the holders that it knows of.
+                released: entry.changed <= oldest_read && !is_uncommitted(table),
+            };
+            ((table, entry), state)
+=======
+/// Those of the agenda's files that the catalog lists.
+fn file_states<'a>(asked: &Asked, manifests: &'a Manifests, epochs: &Epochs) -> Vec<FileState<'a>> {
+    let mut oldest_reads = BTreeMap::new();
+    let states = asked.agenda.iter().filter_map(|&id| {
+        let file = manifests.files.get(id)?;
+        let oldest_read =
+            oldest_reads.entry(file.table).or_insert_with_key(|it| epochs.oldest_read(*it));
+        Some(FileState {
+            id,
+            size: file.size(),
+            copies: file.placement.copies,
+            holders: file.holders(),
+            // Otherwise it may have holders that were not asked about it.
+            tended: file.changed <= asked.revision,
+            // A write may yet commit with the holders that it knows of.
+            released: file.changed <= *oldest_read && !is_uncommitted(file.table),
+>>>>>>> growth
         })
-    })
+    });
+    states.collect()
 }

@@ -7,7 +7,7 @@
 //!
 //! Only then is the client answered. A write that ends in any other way leaves only orphans.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -16,9 +16,10 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::{Checked, Manifests};
 use pivotwell_protocol::{
-    DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, SqlState, Stored,
-    TableTarget, Target, Urgency, WriteId, WrittenFile, around, count_zones, take_apart,
+    DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, RowOrder, SqlState,
+    Stored, TableTarget, Target, Urgency, WriteId, around, count_zones, take_apart,
 };
+use pivotwell_snapshot::WrittenFile;
 
 use super::disk_registry::{DiskRegistry, Member};
 use super::reading::holders_of;
@@ -77,7 +78,8 @@ impl Storage {
         }
         let mut writes = self.0.writes.lock();
         let write = WriteId { epoch: writes.epoch, number: writes.next };
-        let target = TableTarget { write, table: table.to_owned(), copies };
+        let target =
+            TableTarget { write, table: table.to_owned(), copies, row_order: RowOrder::Kept };
         writes.next += 1;
         writes.open.insert(write.number, Unlisted { target: target.clone(), files: Vec::new() });
         Ok(Write { storage: self.clone(), target, checked_at: AtomicU64::new(0) })
@@ -90,7 +92,7 @@ impl Storage {
             .map(|it| (it.target.clone(), it.files.clone()))
             .collect();
         for some in unlisted.chunks(WRITES_LISTED_AT_ONCE) {
-            self.0.catalog.hold(some)?;
+            self.0.catalog.manifest_store().hold(some)?;
             let mut writes = self.0.writes.lock();
             for (target, files) in some {
                 let listed: HashSet<_> = files.iter().map(|it| &it.file.stored).collect();
@@ -138,8 +140,8 @@ impl Write {
         self.target.write
     }
 
-    pub fn target(&self) -> Target {
-        Target::Table(self.target.clone())
+    pub fn target(&self, row_order: RowOrder) -> Target {
+        Target::Table(TableTarget { row_order, ..self.target.clone() })
     }
 
     /// From the next round until the write ends, these files are repaired, moved and counted as a
@@ -165,9 +167,23 @@ impl Write {
         loop {
             let began = Instant::now();
             let Err(error) = self.try_to_secure(&mut secured).await else { return Ok(secured) };
+<<<<<<< main
             // It does not shrink when the first of the awaited workers is back.
             patience = patience.max(self.storage.0.disk_registry.borrow().patience());
             let is_late = waited > patience;
+||||||| base
+            let is_late = waited > self.storage.0.disk_registry.borrow().patience();
+=======
+            // A coordinator that reaches no worker knows nothing of the files. Their holders get
+            // their whole time from when it does.
+            if error.state == SqlState::IO_ERROR && self.storage.0.driver.active_workers() == 0 {
+                tokio::time::sleep(BETWEEN_TRIES).await;
+                self.storage.await_commit_quorum().await?;
+                waited = Duration::ZERO;
+                continue;
+            }
+            let is_late = waited > self.storage.0.disk_registry.borrow().patience();
+>>>>>>> growth
             if error == lost_file() || is_late && error.state == SqlState::IO_ERROR {
                 return Err(self.excuse_loss().await);
             } else if is_late || error.state == SqlState::DISK_FULL {
@@ -263,11 +279,10 @@ impl Write {
 
     /// Adds the holders that the keeper has given to its files.
     fn follow_repairs(&self, files: &mut [WrittenFile], manifests: &Manifests) {
-        let held: HashMap<_, _> =
-            manifests.held_for(self.target.write).map(|entry| (entry.id, entry)).collect();
         let disk_registry = self.storage.0.disk_registry.borrow();
         for stored in files.iter_mut().filter_map(|written| written.file.stored.as_mut()) {
-            let listed = held.get(&stored.id).map(|it| holders_of(it, manifests, &disk_registry));
+            let held = manifests.files.get(stored.id);
+            let listed = held.map(|it| holders_of(it.holders(), manifests, &disk_registry));
             let mut seen = HashSet::new();
             stored.holders.splice(..0, listed.unwrap_or_default());
             stored.holders.retain(|holder| seen.insert(holder.disk));

@@ -41,7 +41,10 @@ pub fn call(call: &Function) -> Result<()> {
     refuse([
         (*parameters != FunctionArguments::None, "a second list of arguments"),
         (distinct && star, "DISTINCT *"),
-        (distinct && is_ordered_set, "DISTINCT with WITHIN GROUP"),
+        (
+            distinct && is_ordered_set && !matches!(&*name, "listagg" | "array_agg"),
+            "DISTINCT with WITHIN GROUP",
+        ),
         (ordered && is_ordered_set, "ORDER BY with WITHIN GROUP"),
         (ordered && name.contains("percentile"), "ORDER BY among a percentile's arguments"),
     ])?;

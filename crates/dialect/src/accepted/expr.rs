@@ -23,10 +23,6 @@ pub fn expr(expr: &Expr) -> Result<()> {
         E::TypedString(TypedString { data_type: to, value: _, uses_odbc_syntax: _ }) => {
             data_type(to, Lengths::Outermost)
         }
-        E::Like { negated: _, any, expr: _, pattern: _, escape_char: _ }
-        | E::ILike { negated: _, any, expr: _, pattern: _, escape_char: _ } => {
-            refuse([(*any, "LIKE ANY")])
-        }
         E::Trim { trim_where: _, trim_what: _, expr: _, trim_characters: sets } => {
             refuse([(sets.as_ref().is_some_and(|it| it.len() > 1), "a third argument of trim")])
         }
@@ -57,6 +53,8 @@ pub fn expr(expr: &Expr) -> Result<()> {
         | E::Between { expr: _, negated: _, low: _, high: _ }
         | E::BinaryOp { left: _, op: _, right: _ }
         | E::UnaryOp { op: _, expr: _ }
+        | E::Like { negated: _, any: _, expr: _, pattern: _, escape_char: _ }
+        | E::ILike { negated: _, any: _, expr: _, pattern: _, escape_char: _ }
         | E::SimilarTo { negated: _, expr: _, pattern: _, escape_char: _ }
         | E::AnyOp { left: _, compare_op: _, right: _, is_some: _ }
         | E::AllOp { left: _, compare_op: _, right: _ }

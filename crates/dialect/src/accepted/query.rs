@@ -1,13 +1,14 @@
 //! Queries, select lists, joins and the items of `FROM`.
 
 use datafusion::sql::sqlparser::ast::{
-    Cte, Distinct, ExprWithAlias, ExprWithAliasAndOrderBy, Fetch, GroupByExpr, GroupByWithModifier,
-    Ident, Join, JoinConstraint, JoinOperator, LimitClause, NamedWindowDefinition, NamedWindowExpr,
-    Offset, OrderBy, OrderByExpr, OrderByKind, OrderByOptions, PipeOperator, Query, Select,
-    SelectFlavor, SelectItem, SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef,
-    TableFactor, TableFunctionArgs, TableSample, TableSampleKind, TableSampleMethod,
-    TableSampleQuantity, TableSampleSeed, TableSampleSeedModifier, TableSampleUnit, TableWithJoins,
-    Values, WildcardAdditionalOptions, With,
+    Cte, Distinct, Expr, ExprWithAlias, ExprWithAliasAndOrderBy, Fetch, GroupByExpr,
+    GroupByWithModifier, Ident, Join, JoinConstraint, JoinOperator, LimitClause,
+    NamedWindowDefinition, NamedWindowExpr, Offset, OrderBy, OrderByExpr, OrderByKind,
+    OrderByOptions, PipeOperator, PivotValueSource, Query, Select, SelectFlavor, SelectItem,
+    SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef, TableFactor,
+    TableFunctionArgs, TableSample, TableSampleKind, TableSampleMethod, TableSampleQuantity,
+    TableSampleSeed, TableSampleSeedModifier, TableSampleUnit, TableWithJoins, Values,
+    WildcardAdditionalOptions, With,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -195,7 +196,11 @@ fn join(Join { relation: _, global, join_operator }: &Join) -> Result<()> {
         CrossJoin(on) => refuse([(*on != JoinConstraint::None, "a condition on CROSS JOIN")]),
         Semi(_) | Anti(_) => unsupported("SEMI or ANTI JOIN without LEFT or RIGHT"),
         CrossApply | OuterApply => unsupported("APPLY"),
-        AsOf { match_condition: _, constraint: _ } => unsupported("ASOF JOIN"),
+        AsOf { match_condition: _, constraint } => {
+            let shares_columns =
+                matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural);
+            refuse([(shares_columns, "ASOF JOIN with USING")])
+        }
         StraightJoin(_) => unsupported("STRAIGHT_JOIN"),
         ArrayJoin | LeftArrayJoin | InnerArrayJoin => unsupported("ARRAY JOIN"),
     }
@@ -250,6 +255,28 @@ pub fn table(table: &TableFactor) -> Result<()> {
         }
         TableFactor::NestedJoin { table_with_joins, alias } => {
             joins(table_with_joins)?;
+            alias
+        }
+        TableFactor::Pivot {
+            table: _,
+            aggregate_functions: _,
+            value_column,
+            value_source,
+            default_on_null,
+            alias,
+        } => {
+            refuse([
+                (value_column.len() != 1, "PIVOT for several columns"),
+                (
+                    !matches!(value_source, PivotValueSource::List(_)),
+                    "PIVOT without a list of values",
+                ),
+                (default_on_null.is_some(), "DEFAULT ON NULL"),
+            ])?;
+            alias
+        }
+        TableFactor::Unpivot { table: _, value, name: _, columns: _, null_inclusion: _, alias } => {
+            refuse([(!matches!(value, Expr::Identifier(_)), "UNPIVOT into several columns")])?;
             alias
         }
         other => return unsupported(format!("the item of FROM \"{other}\"")),

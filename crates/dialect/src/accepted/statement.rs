@@ -11,20 +11,25 @@ use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::Visit;
 
 use super::types::{Lengths, data_type};
-use super::{Nodes, refuse, unsupported};
+use super::{Nodes, changes, refuse, unsupported};
 
 pub fn any(statement: &Statement) -> Result<()> {
     match statement {
-        Statement::Statement(statement) => {
-            standard(statement)?;
-            statement.visit(&mut Nodes).break_value().map_or(Ok(()), Err)
-        }
+        Statement::Statement(statement) => match crate::parse::change_after_with(statement) {
+            Some((with, change)) => whole(change).and_then(|()| changes::with(with)),
+            None => whole(statement),
+        },
         Statement::Explain(ExplainStatement { options, statement }) => {
             explain(options).and_then(|()| any(statement))
         }
         Statement::CreateExternalTable(create) => external_table(create),
         Statement::CopyTo(_) | Statement::Reset(_) => Ok(()),
     }
+}
+
+fn whole(statement: &ast::Statement) -> Result<()> {
+    standard(statement)?;
+    statement.visit(&mut Nodes).break_value().map_or(Ok(()), Err)
 }
 
 fn explain(options: &ExplainStatementOptions) -> Result<()> {
@@ -51,6 +56,9 @@ fn standard(statement: &ast::Statement) -> Result<()> {
     use ast::Statement as S;
     match statement {
         S::Insert(statement) => insert(statement),
+        S::Update(statement) => changes::update(statement),
+        S::Delete(statement) => changes::delete(statement),
+        S::Merge(statement) => changes::merge(statement),
         // `Creation` builds the statement again from the clauses that it reads, and compares.
         S::CreateTable(create) => {
             create.columns.iter().try_for_each(|it| data_type(&it.data_type, Lengths::Outermost))
@@ -117,7 +125,6 @@ fn insert(insert: &Insert) -> Result<()> {
         ignore,
         into: _,
         table,
-        // Only the clauses that are refused could refer to it.
         table_alias: _,
         columns: _,
         overwrite,
@@ -127,7 +134,7 @@ fn insert(insert: &Insert) -> Result<()> {
         after_columns,
         has_table_keyword: _,
         on,
-        returning,
+        returning: _,
         output,
         replace_into,
         priority,
@@ -139,24 +146,29 @@ fn insert(insert: &Insert) -> Result<()> {
         multi_table_when_clauses,
         multi_table_else_clause,
     } = insert;
+    let has_other_rule = !matches!(on, None | Some(ast::OnInsert::OnConflict(_)));
     let has_several_tables = multi_table_insert_type.is_some()
         || !multi_table_into_clauses.is_empty()
         || !multi_table_when_clauses.is_empty()
         || multi_table_else_clause.is_some();
     refuse([
         (!matches!(table, TableObject::TableName(_)), "INSERT into a function or a query"),
-        (on.is_some() || or.is_some() || *ignore || *replace_into, "a rule for conflicts"),
+        (has_other_rule || or.is_some() || *ignore || *replace_into, "this rule for conflicts"),
         (*overwrite, "INSERT OVERWRITE"),
         (!assignments.is_empty(), "INSERT … SET"),
         (partitioned.is_some() || !after_columns.is_empty(), "INSERT into a partition"),
-        (returning.is_some() || output.is_some(), "returning rows from INSERT"),
+        (output.is_some(), "OUTPUT"),
         (priority.is_some(), "a priority for INSERT"),
         (insert_alias.is_some(), "an alias for the new rows"),
         (settings.is_some(), "SETTINGS"),
         (format_clause.is_some(), "INSERT … FORMAT"),
         (has_several_tables, "INSERT into several tables"),
     ])
-    .map_err(|error| error.with_hint("Write INSERT INTO t (columns), and then VALUES or a query."))
+    .map_err(|error| {
+        error.with_hint(
+            "Write INSERT INTO t (columns), then VALUES or a query, and perhaps ON CONFLICT.",
+        )
+    })
 }
 
 fn declare(declare: &Declare) -> Result<()> {

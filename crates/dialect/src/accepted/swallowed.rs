@@ -67,14 +67,16 @@ impl Keywords {
 
 /// False for the statements that hold no query, whose few clauses have many spellings.
 fn print(statement: &Statement, text: &mut String) -> bool {
-    use ast::Statement::{CreateTable, Declare, Insert, Query};
+    use ast::Statement::{CreateTable, Declare, Delete, Insert, Merge, Query, Update};
     if let Statement::Explain(explain) = statement {
         // Its options are kept apart from the tree, and have been checked.
         *text += &"EXPLAIN ANALYZE VERBOSE FORMAT TRUE FALSE ON OFF ".repeat(3);
         return print(&explain.statement, text);
     }
     let Statement::Statement(statement) = statement else { return false };
-    let has_query = matches!(**statement, Query(_) | Insert(_) | Declare { .. })
-        || matches!(&**statement, CreateTable(it) if it.query.is_some() && !it.temporary);
+    let has_query = matches!(
+        **statement,
+        Query(_) | Insert(_) | Update(_) | Delete(_) | Merge(_) | Declare { .. }
+    ) || matches!(&**statement, CreateTable(it) if it.query.is_some() && !it.temporary);
     has_query && write!(text, "{statement}").is_ok()
 }

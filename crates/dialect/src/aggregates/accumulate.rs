@@ -8,6 +8,7 @@ use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
+use pivotwell_runtime::lanes::are_few;
 
 use super::Kind;
 
@@ -21,6 +22,17 @@ pub trait Total: Clone + Debug + Default + Send + Sync + 'static {
         values: &[ArrayRef],
         rows: impl Iterator<Item = (usize, usize)>,
     ) -> Result<usize>;
+
+    /// Adds the `counted` rows of a batch that has [few groups](pivotwell_runtime::lanes), if it has a
+    /// faster way for these values. Says whether it had.
+    fn add_to_few(
+        _totals: &mut [Self],
+        _values: &[ArrayRef],
+        _counted: Option<BooleanBuffer>,
+        _groups: &[usize],
+    ) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Adds the state in each `(row, group)`. Returns how many bytes that has allocated.
     fn merge(
@@ -70,26 +82,28 @@ impl<T: Total> Groups<T> {
     }
 }
 
-/// Adds the rows that pass the filter and have no NULL.
-fn add<T: Total, const RETRACT: bool>(
-    totals: &mut [T],
-    values: &[ArrayRef],
-    filter: Option<&BooleanArray>,
-    group_of: impl Fn(usize) -> usize,
-) -> Result<usize> {
+/// The rows that pass the filter and have no NULL, unless all do.
+fn counted_rows(values: &[ArrayRef], filter: Option<&BooleanArray>) -> Option<BooleanBuffer> {
     let nulls = values
         .iter()
         .map(|array| array.nulls())
         .chain(filter.map(|filter| datafusion::arrow::array::Array::nulls(filter)));
     let masks = nulls.flatten().filter(|nulls| nulls.null_count() > 0).map(NullBuffer::inner);
     let mut masks = masks.chain(filter.map(BooleanArray::values));
+    let first = masks.next()?.clone();
+    Some(masks.fold(first, |both, next| &both & next))
+}
+
+fn add<T: Total, const RETRACT: bool>(
+    totals: &mut [T],
+    values: &[ArrayRef],
+    filter: Option<&BooleanArray>,
+    group_of: impl Fn(usize) -> usize,
+) -> Result<usize> {
     let with_group = |row| (row, group_of(row));
-    match masks.next() {
+    match counted_rows(values, filter) {
         None => T::add::<RETRACT>(totals, values, (0..values[0].len()).map(with_group)),
-        Some(first) => {
-            let counted: BooleanBuffer = masks.fold(first.clone(), |both, next| &both & next);
-            T::add::<RETRACT>(totals, values, counted.set_indices().map(with_group))
-        }
+        Some(counted) => T::add::<RETRACT>(totals, values, counted.set_indices().map(with_group)),
     }
 }
 
@@ -102,6 +116,11 @@ impl<T: Total> GroupsAccumulator for Groups<T> {
         group_count: usize,
     ) -> Result<()> {
         self.totals.resize_with(group_count, T::default);
+        if are_few(group_count, groups.len())
+            && T::add_to_few(&mut self.totals, values, counted_rows(values, filter), groups)?
+        {
+            return Ok(());
+        }
         self.allocated_bytes +=
             add::<T, false>(&mut self.totals, values, filter, |row| groups[row])?;
         Ok(())

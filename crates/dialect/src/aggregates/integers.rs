@@ -11,6 +11,9 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::Result;
 use num_bigint::BigInt;
+use pivotwell_runtime::bits::fill_nulls;
+use pivotwell_runtime::lanes::{LANES, sum_by_group};
+use pivotwell_runtime::narrow::Narrow;
 
 use super::Kind;
 use super::accumulate::{Call, Total};
@@ -21,6 +24,11 @@ const STATE: DataType = DataType::Decimal128(38, 0);
 
 /// A hundred billion values of so many digits cannot leave 128 bits.
 pub const SAFE_DIGITS: u8 = 27;
+
+/// A lane takes up to `2^LANE_BITS` rows. Its low bits count them, and the others are their sum.
+const LANE_BITS: u32 = 11;
+const COUNT_BITS: u32 = LANE_BITS + 1;
+const WIDEST_IN_A_LANE: u32 = i64::BITS - 1 - LANE_BITS - COUNT_BITS;
 
 /// Values of more than [`SAFE_DIGITS`] have one word of carries, and the others none.
 #[derive(Clone, Copy, Debug)]
@@ -119,6 +127,36 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
         add_all(totals, rows.map(|(row, group)| term(group, decimals[row])))
     }
 
+    fn add_to_few(
+        totals: &mut [Self],
+        values: &[ArrayRef],
+        counted: Option<BooleanBuffer>,
+        groups: &[usize],
+    ) -> Result<bool> {
+        let counted = counted.map(NullBuffer::new);
+        let narrow = match values[0].as_primitive_opt::<Int64Type>() {
+            _ if counted.as_ref().is_some_and(|it| it.null_count() > it.len() / 2) => None,
+            Some(integers) => Some(Narrow::new(integers.values().to_vec())),
+            None => Narrow::of(values[0].as_primitive::<Decimal128Type>().values()),
+        };
+        let Some(Narrow { values: mut terms, bits: ..=WIDEST_IN_A_LANE }) = narrow else {
+            return Ok(false);
+        };
+        terms.iter_mut().for_each(|term| *term = *term << COUNT_BITS | 1);
+        counted.iter().for_each(|counted| fill_nulls(&mut terms, counted, 0));
+        let rows = LANES << LANE_BITS;
+        for (terms, groups) in terms.chunks(rows).zip(groups.chunks(rows)) {
+            let term = |(group, lanes): (usize, [i64; LANES])| {
+                let sum: i64 = lanes.iter().map(|lane| lane >> COUNT_BITS).sum();
+                let count = lanes.iter().map(|&lane| lane as u64 % (1 << COUNT_BITS)).sum();
+                (group, sum.into(), count, 0)
+            };
+            let lanes = sum_by_group(terms, groups, totals.len());
+            add_all(totals, lanes.into_iter().enumerate().map(term))?;
+        }
+        Ok(true)
+    }
+
     fn merge(
         totals: &mut [Self],
         states: &[ArrayRef],
@@ -165,5 +203,37 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
 
     fn allocated_bytes(&self) -> usize {
         0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lanes_hold_the_widest_values_that_they_take() {
+        let edge = 1_i128 << WIDEST_IN_A_LANE;
+        for (value, fits) in [
+            (-edge - 1, false),
+            (-edge, true),
+            (-1, true),
+            (edge - 1, true),
+            (edge, false),
+            (1 << 64, false),
+        ] {
+            for (rows, one_in) in [(20_003, usize::MAX), (8192, 3), (101, 7)] {
+                let groups = Vec::from_iter((1..=rows).map(|row| usize::from(row % one_in == 0)));
+                let counted = BooleanBuffer::collect_bool(rows, |row| row % one_in != one_in - 2);
+                let values = [Arc::new(Decimal128Array::from(vec![value; rows])) as ArrayRef];
+                let [mut totals, mut expected] = [[IntegerSum::<0>::default(); 3]; 2];
+                let added =
+                    IntegerSum::add_to_few(&mut totals, &values, Some(counted.clone()), &groups);
+                assert_eq!(added.unwrap(), fits);
+                let pairs = counted.set_indices().filter(|_| fits).map(|row| (row, groups[row]));
+                IntegerSum::add::<false>(&mut expected, &values, pairs).unwrap();
+                let parts = |total: IntegerSum<0>| (total.sum, total.count);
+                assert_eq!(totals.map(parts), expected.map(parts));
+            }
+        }
     }
 }

@@ -12,12 +12,32 @@ use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::{SortOptions, partition, take};
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, internal_err};
+<<<<<<< main
 use datafusion::logical_expr::AggregateUDF;
+||||||| base
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
+};
+=======
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
+};
+>>>>>>> growth
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
 
+<<<<<<< main
 use super::reduction::{Reduction, of_lists};
 use crate::functions::{discrete_rank, for_sorting, key_of, of_keyed, sort_keys};
+||||||| base
+use crate::functions::{discrete_rank, for_sorting, key_of, of_keyed};
+=======
+use super::ARRAY_AGG;
+use crate::functions::{discrete_rank, for_sorting, key_of, of_keyed};
+>>>>>>> growth
 
 /// `__pick(value, fraction, descends, …)` lists a pick for each pair of further arguments. One with a
 /// NULL fraction is the mode. No value may be NULL, and with no values the list is.
@@ -94,8 +114,226 @@ impl Reduction for Picks {
         let lengths = nulls.iter().map(|has_values| usize::from(has_values) * self.0.len());
         let item = Arc::new(Field::new_list_field(lists.value_type(), true));
         let values = take(lists.values(), &UInt32Array::from(places), None)?;
+<<<<<<< main
         let offsets = OffsetBuffer::from_lengths(lengths);
         Ok(Arc::new(ListArray::try_new(item, offsets, values, Some(nulls))?))
+||||||| base
+        Ok(ListArray::try_new(item, OffsetBuffer::from_lengths(lengths), values, Some(nulls))?)
+    }
+}
+
+impl AggregateUDFImpl for Picking {
+    fn name(&self) -> &str {
+        "__pick"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(DataType::new_list(types[0].clone(), true))
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        array_agg_udaf().state_fields(call)
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let picks = Picks::of(call.exprs)?;
+        Ok(Box::new(Lists { picks, lists: array_agg_udaf().accumulator(call)? }))
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(
+        &self,
+        call: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        let picks = Picks::of(call.exprs)?;
+        Ok(Box::new(Lists { picks, lists: array_agg_udaf().create_groups_accumulator(call)? }))
+    }
+}
+
+/// Either kind of accumulator, around that of `array_agg`.
+#[derive(Debug)]
+struct Lists<A> {
+    picks: Picks,
+    lists: A,
+}
+
+impl Accumulator for Lists<Box<dyn Accumulator>> {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.lists.update_batch(&values[..1])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.lists.merge_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.lists.state()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let list = self.lists.evaluate()?.to_array()?;
+        Ok(ScalarValue::List(Arc::new(self.picks.among(list.as_list())?)).compacted())
+    }
+
+    fn size(&self) -> usize {
+        self.lists.size()
+    }
+}
+
+impl GroupsAccumulator for Lists<Box<dyn GroupsAccumulator>> {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.lists.update_batch(&values[..1], groups, filter, group_count)
+    }
+
+    fn merge_batch(
+        &mut self,
+        states: &[ArrayRef],
+        groups: &[usize],
+        group_count: usize,
+    ) -> Result<()> {
+        self.lists.merge_batch(states, groups, group_count)
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        self.lists.state(emit_to)
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        Ok(Arc::new(self.picks.among(self.lists.evaluate(emit_to)?.as_list())?))
+    }
+
+    fn convert_to_state(
+        &self,
+        values: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
+        self.lists.convert_to_state(&values[..1], filter)
+    }
+
+    fn size(&self) -> usize {
+        self.lists.size()
+=======
+        Ok(ListArray::try_new(item, OffsetBuffer::from_lengths(lengths), values, Some(nulls))?)
+    }
+}
+
+impl AggregateUDFImpl for Picking {
+    fn name(&self) -> &str {
+        "__pick"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(DataType::new_list(types[0].clone(), true))
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        ARRAY_AGG.state_fields(call)
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let picks = Picks::of(call.exprs)?;
+        Ok(Box::new(Lists { picks, lists: ARRAY_AGG.accumulator(call)? }))
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(
+        &self,
+        call: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        let picks = Picks::of(call.exprs)?;
+        Ok(Box::new(Lists { picks, lists: ARRAY_AGG.create_groups_accumulator(call)? }))
+    }
+}
+
+/// Either kind of accumulator, around that of `array_agg`.
+#[derive(Debug)]
+struct Lists<A> {
+    picks: Picks,
+    lists: A,
+}
+
+impl Accumulator for Lists<Box<dyn Accumulator>> {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.lists.update_batch(&values[..1])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.lists.merge_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.lists.state()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let list = self.lists.evaluate()?.to_array()?;
+        Ok(ScalarValue::List(Arc::new(self.picks.among(list.as_list())?)).compacted())
+    }
+
+    fn size(&self) -> usize {
+        self.lists.size()
+    }
+}
+
+impl GroupsAccumulator for Lists<Box<dyn GroupsAccumulator>> {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.lists.update_batch(&values[..1], groups, filter, group_count)
+    }
+
+    fn merge_batch(
+        &mut self,
+        states: &[ArrayRef],
+        groups: &[usize],
+        group_count: usize,
+    ) -> Result<()> {
+        self.lists.merge_batch(states, groups, group_count)
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        self.lists.state(emit_to)
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        Ok(Arc::new(self.picks.among(self.lists.evaluate(emit_to)?.as_list())?))
+    }
+
+    fn convert_to_state(
+        &self,
+        values: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
+        self.lists.convert_to_state(&values[..1], filter)
+    }
+
+    fn size(&self) -> usize {
+        self.lists.size()
+>>>>>>> growth
     }
 }
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::{Column, DFSchema, DataFusionError, Result, Spans, not_impl_err};
+use datafusion::functions::core::expr_fn::named_struct;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit};
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, BinaryOperator, Ident, Query, Value, VisitorMut,
 };
@@ -19,11 +20,11 @@ use pivotwell_visit::{TreeNode, VisitMut};
 use super::scope::Entry;
 use super::{Binder, kinds, syntax_error};
 use crate::algebra::replace;
-use crate::functions::failure;
+use crate::functions::{JSON_OF, failure};
 use crate::names::{folded, numbered};
 use crate::parse::take;
 use crate::session::is_aggregate;
-use crate::syntax::as_written;
+use crate::syntax::{ROW_OR_VALUE, as_written};
 use crate::typing::without_idle_casts;
 use crate::with::draws;
 
@@ -84,6 +85,36 @@ impl Binder<'_> {
         Ok(Some(self.refer(scope, Entry { name, column, field }, &[])))
     }
 
+    /// What a name means to a function that builds JSON. If it is only a table's, it means a struct of the
+    /// JSON of each column.
+    fn row_or_value(&mut self, name: &Ident) -> Result<Expr> {
+        let unknown = match self.resolve(std::slice::from_ref(name)) {
+            Err(unknown @ DataFusionError::SchemaError(..)) => unknown,
+            found => return found.map(|(value, _)| value),
+        };
+        let table = [folded(name)];
+        let Some(scope) = self.scopes.iter().rfind(|it| it.columns_of(&table).is_some()) else {
+            return Err(unknown);
+        };
+        // A padded row would be NULL, and cannot be told from a row of NULLs.
+        let pads =
+            |it: &LogicalPlan| matches!(it, LogicalPlan::Join(join) if join.join_type.is_outer());
+        let mut joins: Vec<&LogicalPlan> = scope.rows.iter().map(Arc::as_ref).collect();
+        while let Some(plan) = joins.pop() {
+            if pads(plan) {
+                return not_impl_err!(
+                    "a table's whole row beside an outer join is not supported: name its columns"
+                );
+            } else if !matches!(plan, LogicalPlan::SubqueryAlias(_)) {
+                joins.extend(plan.inputs());
+            }
+        }
+        let columns = self.wildcard(&table, Default::default())?.into_iter();
+        Ok(named_struct(
+            columns.flat_map(|(name, it)| [lit(name), JSON_OF.call(vec![it])]).collect(),
+        ))
+    }
+
     /// For the clauses that come before grouping.
     pub(super) fn refuse_inner_aggregates(&self) -> Result<()> {
         let mut calls = self.own_scope()?.inner_aggregates.iter();
@@ -136,6 +167,15 @@ impl Binder<'_> {
         let (value, rows) = (self.expr(value)?, self.column_subquery(query)?);
         Ok(Expr::SetComparison(SetComparison::new(value.into(), rows, op, quantifier)))
     }
+}
+
+fn row_or_value(call: &ast::Function) -> Option<&Ident> {
+    use ast::{FunctionArg::Unnamed, FunctionArgExpr};
+    let ast::FunctionArguments::List(list) = &call.args else { return None };
+    let [Unnamed(FunctionArgExpr::Expr(ast::Expr::Identifier(name)))] = &list.args[..] else {
+        return None;
+    };
+    (call.name.0.last()?.as_ident()?.value == ROW_OR_VALUE).then_some(name)
 }
 
 /// The calls that only some clauses can have.
@@ -245,6 +285,10 @@ impl Parts<'_, '_> {
                 }
                 _ => return Ok(Sql::AllOp { left, compare_op, right }),
             },
+            Sql::Function(ref call) if let Some(name) = row_or_value(call) => {
+                let value = binder.row_or_value(name)?;
+                return self.column(value);
+            }
             Sql::Function(ref call) if let Some(result) = binder.enclosing_aggregate(call)? => {
                 return self.column(result);
             }

@@ -27,6 +27,7 @@ use crate::names::{folded, numbered, type_name, unnumbered};
 use crate::sql_type::{BaseType, SqlType};
 use crate::syntax::{call, list_name, typed_series};
 use crate::typing::{common_type, declared_type};
+use crate::views::check_granted;
 
 /// Rows, and the names that they bring into scope.
 pub struct Relation {
@@ -96,6 +97,10 @@ impl Binder<'_> {
             Op::RightSemi(on) => (JoinType::RightSemi, on),
             Op::LeftAnti(on) => (JoinType::LeftAnti, on),
             Op::RightAnti(on) => (JoinType::RightAnti, on),
+            Op::AsOf { match_condition, constraint } => {
+                let right = self.table(written.relation, &[before, &[&left.scope]].concat())?;
+                return self.join_as_of(left, right, match_condition, constraint);
+            }
             _ => return not_impl_err!("this kind of join is not supported"),
         };
         let right = self.table(written.relation, &[before, &[&left.scope]].concat())?;
@@ -126,13 +131,37 @@ impl Binder<'_> {
         right: Relation,
         on: Option<ast::Expr>,
     ) -> Result<Relation> {
-        let condition = on.map(|on| {
-            let mut both = left.scope.clone();
-            both.extend(right.scope.clone());
-            both.schema = Arc::new(left.plan.schema().join(right.plan.schema())?);
-            self.within(both, |binder| binder.scalar(on, "JOIN conditions"))
-        });
+        let condition = on.map(|on| self.join_condition(&left, &right, on));
         joined(left, kind, right, condition.into_iter().collect::<Result<_>>()?)
+    }
+
+    fn join_condition(&mut self, left: &Relation, right: &Relation, on: ast::Expr) -> Result<Expr> {
+        let mut both = left.scope.clone();
+        both.extend(right.scope.clone());
+        both.schema = Arc::new(left.plan.schema().join(right.plan.schema())?);
+        self.within(both, |binder| binder.scalar(on, "JOIN conditions"))
+    }
+
+    /// A `matching` that is a boolean constant only says whether the join is a left join.
+    fn join_as_of(
+        &mut self,
+        left: Relation,
+        mut right: Relation,
+        matching: ast::Expr,
+        on: JoinConstraint,
+    ) -> Result<Relation> {
+        let (is_left, matching) = match matching {
+            ast::Expr::Value(ast::ValueWithSpan {
+                value: ast::Value::Boolean(is_left), ..
+            }) => (is_left, None),
+            inequality => (true, Some(inequality)),
+        };
+        let on = if let JoinConstraint::On(on) = on { Some(on) } else { None };
+        let conditions =
+            matching.into_iter().chain(on).map(|it| self.join_condition(&left, &right, it));
+        let conditions = conditions.collect::<Result<_>>()?;
+        right.plan = super::as_of::nearest(left.plan.schema(), right.plan, conditions)?;
+        joined(left, if is_left { JoinType::Left } else { JoinType::Inner }, right, vec![])
     }
 
     /// The shared columns come first, and take the value of whichever side has a row.
@@ -146,7 +175,9 @@ impl Binder<'_> {
     ) -> Result<Relation> {
         let enclosing = self.enclosing_rows(before);
         let key = |side: &Relation, name: &Ident| match side.scope.column(name)? {
-            Some(entry) => Ok(entry.column.clone()),
+            Some(entry) => {
+                check_granted(&entry.field).map(|()| entry.column.clone()).map_err(raise)
+            }
             None => Err(side.scope.unknown(std::slice::from_ref(name))),
         };
         let (mut keys, mut equalities, mut shared) = (vec![], vec![], vec![]);
@@ -224,7 +255,7 @@ impl Binder<'_> {
                 | TableFactor::Table { args: Some(_), .. }
         );
         let own_name = match &table {
-            TableFactor::Table { name, .. } => crate::table_name(name).map(|(_, own)| own),
+            TableFactor::Table { name, .. } => crate::table_name(name),
             _ => None,
         };
         let (plan, alias) = match table {
@@ -241,6 +272,29 @@ impl Binder<'_> {
                 (self.lateral(before, |binder| binder.query(*subquery))?, alias)
             }
             TableFactor::Derived { .. } => return crate::sampling::not_a_table(),
+            TableFactor::Pivot {
+                table,
+                aggregate_functions,
+                value_column,
+                value_source: ast::PivotValueSource::List(values),
+                alias,
+                ..
+            } => {
+                let rows = self.table(*table, &[])?;
+                (self.pivot_rows(rows, &aggregate_functions, &value_column[0], &values)?, alias)
+            }
+            TableFactor::Unpivot {
+                table,
+                value: ast::Expr::Identifier(value),
+                name,
+                columns,
+                null_inclusion,
+                alias,
+            } => {
+                let rows = self.table(*table, &[])?;
+                let keeps_nulls = null_inclusion == Some(ast::NullInclusion::IncludeNulls);
+                (self.unpivot_columns(rows, [&name, &value], &columns, keeps_nulls)?, alias)
+            }
             TableFactor::UNNEST { array_exprs, alias, with_ordinality, .. } => {
                 (self.lateral(before, |binder| binder.lists(array_exprs, with_ordinality))?, alias)
             }
@@ -249,14 +303,25 @@ impl Binder<'_> {
                 let alias = alias.take();
                 let plan = with_provisional_types(with_vectors_marked(self.named_table(table)?)?)?;
                 let own = plan.schema().iter().find_map(|(name, _)| name.cloned());
+                // Without its schema, a table of `public` would answer to `other.t` too.
+                let own = own.map(|name| match name.schema() {
+                    None if !is_function => TableReference::partial(crate::SCHEMA, name.table()),
+                    _ => name,
+                });
                 match (alias, own) {
                     (None, Some(name)) if self.numbers_tables => return self.called(name, plan),
-                    (None, _) => return Ok(Relation::of(plan)),
+                    (None, own) => {
+                        let mut table = Relation::of(plan);
+                        table.scope.tables.iter_mut().zip(own).for_each(|(it, name)| it.0 = name);
+                        return Ok(table);
+                    }
                     (alias, _) => (plan, alias),
                 }
             }
             _ => return not_impl_err!("WITH ORDINALITY is not supported for this item of FROM"),
         };
+        // The resolver keeps there the schema of a name that it has replaced.
+        let resolved_in = alias.as_ref().and_then(|it| it.at.as_ref()).map(folded);
         let (name, plan) = match alias {
             Some(alias) => (folded(&alias.name), renamed(plan, &alias)?),
             None => {
@@ -264,11 +329,12 @@ impl Binder<'_> {
                 (format!("unnamed_{}", earlier + 1), plan)
             }
         };
-        // An alias is in no schema, so `public.t` looks past it. A view always has its name for one.
-        let reference = match own_name.is_some_and(|own| unnumbered(&own) == name) {
-            true => TableReference::bare(&*name),
-            false => TableReference::partial("", &*name),
-        };
+        // An alias is in no schema, so `public.t` looks past it, unless it repeats its table's name.
+        let repeated = own_name
+            .filter(|(_, own)| *own == name)
+            .map(|(schema, _)| schema.unwrap_or(crate::SCHEMA.into()));
+        let reference =
+            TableReference::partial(resolved_in.or(repeated).unwrap_or_default(), &*name);
         let mut table = self.called(reference, plan)?;
         if let ([only], true) = (&table.scope.columns[..], is_function) {
             table.scope.functions.push(Entry { name, ..only.clone() });
@@ -316,11 +382,11 @@ impl Binder<'_> {
     }
 
     pub(super) fn called(&mut self, name: TableReference, plan: LogicalPlan) -> Result<Relation> {
-        let own = if self.numbers_tables {
-            numbered(name.table(), self.scopes.len())
-        } else {
-            name.table().into()
+        let own = match name.schema() {
+            None | Some("" | crate::SCHEMA) => name.table().into(),
+            Some(schema) => format!("{schema}.{}", name.table()),
         };
+        let own = if self.numbers_tables { numbered(&own, self.scopes.len()) } else { own };
         let plan = LogicalPlanBuilder::from(plan).alias(TableReference::bare(own))?.build()?;
         let mut table = Relation::of(plan);
         table.scope.tables = vec![(name, table.scope.columns.clone())];

@@ -17,6 +17,7 @@ use crate::algebra::{contains, replace};
 use crate::error::{position, raise};
 use crate::names::{folded, unnumbered};
 use crate::subquery::is_subquery;
+use crate::views::check_granted;
 
 #[derive(Clone)]
 pub struct Scope {
@@ -180,6 +181,7 @@ impl Binder<'_> {
             if let Some((at, columns)) = table
                 && let Some(entry) = only(columns, &names[length])?.cloned()
             {
+                check_granted(&entry.field).map_err(raise)?;
                 return Ok((self.refer(at, entry, names), &names[length + 1..]));
             }
         }
@@ -187,6 +189,7 @@ impl Binder<'_> {
         for at in (0..self.scopes.len()).rev() {
             let entry = self.scopes[at].column(&names[0])?;
             if let Some(entry) = entry.filter(|it| fits(it.field.data_type())).cloned() {
+                check_granted(&entry.field).map_err(raise)?;
                 return Ok((self.refer(at, entry, names), &names[1..]));
             }
         }

@@ -24,7 +24,12 @@ use super::{Binder, syntax_error};
 use crate::algebra::filter;
 use crate::functions::{Json, NAMED_CAST, failure};
 use crate::names::{folded, of_item};
+<<<<<<< main
 use crate::parse::unbracketed;
+||||||| base
+=======
+use crate::views::check_granted;
+>>>>>>> growth
 
 /// All of a `SELECT` that comes after `FROM`.
 pub struct Clauses {
@@ -77,7 +82,8 @@ impl Binder<'_> {
         let dependencies = std::mem::take(&mut scope.dependencies);
         scope.has_sets = !keys_of_sets.is_empty();
         self.within(scope, |binder| {
-            let selection = clauses.selection.map(|it| binder.scalar(it, "WHERE")).transpose()?;
+            let selection = clauses.selection.map(|it| binder.selection(it, &clauses.items));
+            let selection = selection.transpose()?;
             binder.refuse_inner_aggregates()?;
             let mut draws = Draws::default();
             let mut items = binder.items(clauses.items, &mut draws)?;
@@ -104,12 +110,13 @@ impl Binder<'_> {
                     Distinctness::On(keys.collect::<Result<_>>()?)
                 }
             };
-            let order_by =
-                clauses.order_by.into_iter().map(|OrderByExpr { expr, options, .. }| {
+            let order_by = spell_out_all(clauses.order_by, items.len()).into_iter().map(
+                |OrderByExpr { expr, options, .. }| {
                     let ascends = options.asc.unwrap_or(true);
                     let key = binder.sort_key(expr, "ORDER BY")?;
                     Ok(key.sort(ascends, options.nulls_first.unwrap_or(!ascends)))
-                });
+                },
+            );
             let order_by = order_by.collect::<Result<_>>()?;
             let plan = filter(plan, selection.into_iter().collect());
             let own = binder.scopes.last_mut().map(|own| std::mem::take(&mut own.inner_aggregates));
@@ -129,6 +136,33 @@ impl Binder<'_> {
         })
     }
 
+    /// `WHERE`. A name that no column has may be the alias of one of the `items`.
+    fn selection(&mut self, written: ast::Expr, items: &[SelectItem]) -> Result<Expr> {
+        let mut unknown = HashSet::new();
+        let _ = visit_expressions(&written, |part| match part {
+            ast::Expr::Identifier(name) if !is_column_name(&self.scopes, name) => {
+                unknown.insert(folded(name));
+                ControlFlow::Continue(())
+            }
+            // Its names are most likely those of its own tables.
+            ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        });
+        let is_named = |item: &SelectItem| of_item(item).is_some_and(|it| unknown.contains(&it));
+        if !unknown.is_empty()
+            && let Some(last) = items.iter().rposition(is_named)
+        {
+            self.items(items[..=last].to_vec(), &mut Draws::default())?;
+        }
+        let selection = self.scalar(written, "WHERE");
+        self.name_items(&[]);
+        selection
+    }
+
+    /// An item can use the alias of an earlier one, if no column has that name. It would compute a volatile item
+    /// again, with another value, so those cannot be named.
     fn items(
         &mut self,
         written: Vec<SelectItem>,
@@ -140,6 +174,9 @@ impl Binder<'_> {
             match item {
                 SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } => {
                     let value = draws.keep_apart(self.expr(value)?)?;
+                    if let Some(own) = self.scopes.last_mut().filter(|_| !is_volatile(&value)) {
+                        own.aliases.push((name.clone(), value.clone()));
+                    }
                     items.extend(self.spread(name, value)?);
                 }
                 SelectItem::Wildcard(options) => items.extend(self.wildcard(&[], options)?),
@@ -186,7 +223,7 @@ impl Binder<'_> {
     }
 
     /// `*`, or `table.*`, whose table may be an enclosing query's.
-    fn wildcard(
+    pub(super) fn wildcard(
         &mut self,
         table: &[String],
         options: WildcardAdditionalOptions,
@@ -205,6 +242,10 @@ impl Binder<'_> {
             let message = format!("missing FROM-clause entry for table \"{}\"", table.join("."));
             return Err(failure(SqlState::UNDEFINED_TABLE, message));
         };
+        let denials = entries
+            .iter()
+            .filter_map(|it| Some((it.name.clone(), check_granted(&it.field).err()?)))
+            .collect_vec();
         let shown = entries.into_iter().map(|it| (it.name.clone(), self.refer(scope, it, &[])));
         let mut items: Vec<_> = shown.collect();
 
@@ -223,6 +264,11 @@ impl Binder<'_> {
         }
         for name in excluded {
             items.remove(self.position_of(name, &items)?);
+        }
+        if let Some((_, denial)) =
+            denials.into_iter().find(|(name, _)| items.iter().any(|it| it.0 == *name))
+        {
+            return Err(crate::raise(denial));
         }
         for replaced in options.opt_replace.into_iter().flat_map(|list| list.items) {
             let at = self.position_of(replaced.column_name, &items)?;
@@ -327,6 +373,32 @@ impl Binder<'_> {
         self.name_items(items);
         Ok(())
     }
+}
+
+fn is_column_name(scopes: &[super::scope::Scope], name: &Ident) -> bool {
+    scopes.iter().any(|it| !matches!(it.column(name), Ok(None)))
+}
+
+fn is_volatile(item: &Expr) -> bool {
+    crate::algebra::contains(item, |part| match part {
+        Expr::ScalarSubquery(rows) => crate::with::draws(&rows.subquery),
+        Expr::Exists(test) => crate::with::draws(&test.subquery.subquery),
+        Expr::InSubquery(test) => crate::with::draws(&test.subquery.subquery),
+        Expr::SetComparison(test) => crate::with::draws(&test.subquery.subquery),
+        other => other.is_volatile_node(),
+    })
+}
+
+/// `ORDER BY ALL` stands for the positions of so many `items`.
+fn spell_out_all(keys: Vec<OrderByExpr>, items: usize) -> Vec<OrderByExpr> {
+    let [only @ OrderByExpr { expr: ast::Expr::Identifier(word), .. }] = &keys[..] else {
+        return keys;
+    };
+    if word.quote_style.is_some() || folded(word) != "all" {
+        return keys;
+    }
+    let positions = (1..=items).map(|it| ast::Expr::value(Value::Number(it.to_string(), false)));
+    positions.map(|expr| OrderByExpr { expr, ..only.clone() }).collect()
 }
 
 /// Every key of a `GROUP BY`, if it has grouping sets.

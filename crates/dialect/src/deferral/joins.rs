@@ -16,6 +16,7 @@ use crate::algebra::{
     any_node, balanced, columns, contains, extend, filter, map_inputs, named, refresh, take, union,
 };
 use crate::barrier::hidden_view;
+use crate::functions::first_match::is_first_match;
 use crate::functions::{Attempt, CHECKED};
 use crate::subquery::{can_raise, is_correlation, is_domain, reads_correlation};
 use crate::with::{can_vary, changes_each_round, computed_once};
@@ -69,7 +70,10 @@ impl Deferral {
             node.on.drain(..).partition(|it| is_deferred(&it.0) || is_deferred(&it.1));
         conjuncts.extend(late.into_iter().map(|(left, right)| as_condition(&node, left, right)));
         node.on = on;
+        // The order of a lookup is no test that could be attempted, so its keys raise their errors here.
+        let order: Vec<_> = conjuncts.extract_if(.., |it| is_first_match(it)).collect();
         let (mut tests, mut fallible) = self.by_risk(&pairs, conjuncts)?;
+        tests.extend(order.into_iter().map(|it| pairs.read(it)).collect::<Result<Vec<_>>>()?);
         let defers = place.defers_rows || place.is_hidden;
         let is_attempted = match kind {
             Inner => defers || has_joins,
@@ -132,7 +136,7 @@ fn has_join(plan: &LogicalPlan) -> bool {
 }
 
 /// A tree of joins, as the union of copies in none of which a key can fail. `None` if it has no such key,
-/// or if it is more than joins of tables, which is too dear to start twice unless its rows are hidden.
+/// or if it has an input that the copies could not share, and that is too dear to compute twice.
 pub(super) fn split_keys(
     tree: &LogicalPlan,
     can_fail: CanFail,
@@ -143,15 +147,16 @@ pub(super) fn split_keys(
         top = &node.input;
     }
     let is_dear = |node: &LogicalPlan| match node {
-        LogicalPlan::Aggregate(_) | LogicalPlan::Unnest(_) => !is_hidden,
+        LogicalPlan::Unnest(_) => !is_hidden,
         LogicalPlan::RecursiveQuery(_) => true,
         _ => computed_once(node).is_some(),
     };
     if !matches!(top, LogicalPlan::Join(_)) || any_node(tree, is_dear) {
         return Ok(None);
     }
+    let is_reluctant = !is_hidden && any_node(tree, |it| matches!(it, LogicalPlan::Aggregate(_)));
     let copy = |splits_items, failed| {
-        let mut split = Split { can_fail, splits_items, failed, keys: 0 };
+        let mut split = Split { can_fail, splits_items, is_reluctant, failed, keys: 0 };
         split.node(tree.clone()).map(|copy| (Arc::new(copy), split.keys))
     };
     // Each split turns all later ones into slow conditions in its copy, so the two kinds do not mix.
@@ -169,6 +174,8 @@ pub(super) fn split_keys(
 struct Split {
     can_fail: CanFail,
     splits_items: bool,
+    /// The copies would share an aggregate, which no runtime filter can then reach.
+    is_reluctant: bool,
     /// The copy has only the rows on which this key fails, and none on which an earlier one does.
     failed: Option<usize>,
     /// How many keys have been met.
@@ -299,9 +306,14 @@ impl Split {
         self.keys == if self.splits_items { MOST_SPLIT_ITEMS } else { MOST_SPLITS }
     }
 
-    /// A key that can only overflow is split off only if it would keep a join in its place.
+    /// A key that can only overflow is split off only if it would keep a join in its place. Beside an
+    /// aggregate, a key must both keep a join in its place and do more than overflow.
     fn is_worth_it(&self, key: &Expr, side: &LogicalPlan) -> bool {
         let input: &DFSchema = side.schema();
-        (self.can_fail)(key, input) && (has_join(side) || contains(key, |it| can_raise(it, input)))
+        if !(self.can_fail)(key, input) {
+            return false;
+        }
+        let (pins_join, raises) = (has_join(side), contains(key, |it| can_raise(it, input)));
+        if self.is_reluctant { pins_join && raises } else { pins_join || raises }
     }
 }

@@ -471,19 +471,32 @@ pub static CONCATENATION: Function = LazyLock::new(|| {
 
 /// `@>`, which takes no notice of dimensions. No array includes NULL.
 pub static INCLUDES: Function = LazyLock::new(|| {
+    define("array_includes", two_arrays, |_| Ok(DataType::Boolean), |args, _| has_items(args, true))
+});
+
+fn two_arrays(types: &[DataType]) -> Option<Vec<DataType>> {
+    as_given(types).filter(|types| types.len() == 2)
+}
+
+/// Whether the first array has all of the second's items, or any.
+fn has_items(args: &[ArrayRef], needs_all: bool) -> Result<ArrayRef> {
+    let lists = Keyed::new(&flattened(&args[0])?)?;
+    let wanted = Keyed::new(&flattened(argument(args, 1)?)?)?;
+    let each = (0..args[0].len()).map(|row| {
+        let items: HashSet<_> = lists.row(row)?.flatten().collect();
+        let mut found = wanted.row(row)?.map(|item| item.is_some_and(|it| items.contains(it)));
+        Some(if needs_all { found.all(|it| it) } else { found.any(|it| it) })
+    });
+    Ok(Arc::new(each.collect::<BooleanArray>()))
+}
+
+/// `&&`.
+pub static OVERLAPS: Function = LazyLock::new(|| {
     define(
-        "array_includes",
-        |types| as_given(types).filter(|types| types.len() == 2),
+        "array_overlaps",
+        two_arrays,
         |_| Ok(DataType::Boolean),
-        |args, _| {
-            let lists = Keyed::new(&flattened(&args[0])?)?;
-            let wanted = Keyed::new(&flattened(argument(args, 1)?)?)?;
-            let each = (0..args[0].len()).map(|row| {
-                let items: HashSet<_> = lists.row(row)?.flatten().collect();
-                Some(wanted.row(row)?.all(|item| item.is_some_and(|it| items.contains(it))))
-            });
-            Ok(Arc::new(each.collect::<BooleanArray>()))
-        },
+        |args, _| has_items(args, false),
     )
 });
 

@@ -293,8 +293,12 @@ macro_rules! integer_target {
                 if (least..-least).contains(&whole) { Ok(whole as _) } else { Err(beyond(to)) }
             }
 
+            #[inline]
             fn of_text(text: &str, to: &DataType) -> Result<Self::Native> {
                 use std::num::IntErrorKind::{NegOverflow, PosOverflow};
+                if let Some(Ok(whole)) = only_digits(text).map(Self::Native::try_from) {
+                    return Ok(whole);
+                }
                 unpadded(text).parse::<Self::Native>().map_err(|error| match error.kind() {
                     PosOverflow | NegOverflow => text_beyond(text, to),
                     _ => malformed(text, to),
@@ -432,6 +436,14 @@ fn no_number(text: &str) -> DataFusionError {
         Some(_) => Fault::Overflow.into(),
         None => malformed(text, &plain_numeric()),
     }
+}
+
+/// The value of a text of 1 to 18 digits and nothing else.
+#[inline(always)]
+fn only_digits(text: &str) -> Option<u64> {
+    let mut digits = text.bytes().map(|byte| u64::from(byte.wrapping_sub(b'0')));
+    let append = |whole: u64, digit: u64| (digit < 10).then(|| 10 * whole + digit);
+    (1..=18).contains(&text.len()).then(|| digits.try_fold(0, append))?
 }
 
 fn unpadded(text: &str) -> &str {

@@ -16,7 +16,8 @@ use super::{
 };
 use crate::error::raise;
 
-pub const ALL: [&Function; 4] = [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_UNIQUE];
+pub const ALL: [&Function; 5] =
+    [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_CHANGE, &CHECK_UNIQUE];
 
 /// `__fit_length(text, characters)` is the text. Only spaces may be cut off to make it fit.
 pub static FIT_LENGTH: Function = LazyLock::new(|| {
@@ -86,6 +87,23 @@ pub static FIT_SCALE: Function = LazyLock::new(|| {
             "Round the value, or create the column as a numeric with the scale that it needs.",
         )))
     })
+});
+
+/// `__check_change(is_ambiguous, message)` is true, or fails with 21000 for a change that is ambiguous.
+pub static CHECK_CHANGE: Function = LazyLock::new(|| {
+    let definition = Definition::new(
+        "__check_change",
+        |_| Some(vec![DataType::Boolean, TEXT]),
+        |_| Ok(DataType::Boolean),
+        |args, _| match args[0].as_boolean().iter().position(|it| it == Some(true)) {
+            Some(row) => {
+                let message = args[1].as_string_view().value(row);
+                Err(failure(SqlState::CARDINALITY_VIOLATION, message.to_owned()))
+            }
+            None => Ok(Arc::new(BooleanArray::from(vec![true; args[0].len()]))),
+        },
+    );
+    Definition { is_strict: false, ..definition }.build()
 });
 
 /// `__check_unique(is_repeated, columns, key, …)` is true, or fails for a key that is repeated and has

@@ -72,7 +72,7 @@ impl Attempt {
         self.function().name()
     }
 
-    pub(crate) fn at(self, expr: Expr) -> Expr {
+    pub fn at(self, expr: Expr) -> Expr {
         self.function().call(vec![expr])
     }
 

@@ -6,6 +6,9 @@
 //! read plain text, as files have it, and then give plain text.
 
 pub mod binary;
+pub mod build;
+pub mod edit;
+pub mod search;
 
 use std::sync::{Arc, LazyLock};
 
@@ -24,7 +27,7 @@ use super::text::{invalid, text_list};
 use super::{Accepts, Function, Kernel, define};
 use crate::error::raise;
 
-pub const ALL: [&Function; 10] = [
+pub const ALL: [&Function; 12] = [
     &TO_JSON,
     &JSON_SCALAR,
     &JSON_JOINED,
@@ -35,6 +38,8 @@ pub const ALL: [&Function; 10] = [
     &ELEMENTS,
     &ELEMENTS_TEXT,
     &KEYS,
+    &VALUES,
+    &VALUES_TEXT,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -198,8 +203,7 @@ static TYPE_OF: Function = LazyLock::new(|| {
 });
 
 static ELEMENTS: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| Ok(DataType::new_list(same_kind(types)?, true));
-    define("json_elements", only_document, returns, |args, to| {
+    define("json_elements", only_document, list_of_same_kind, |args, to| {
         each_list(args, to, |it| Ok(elements(it)?.iter().map(|it| Some(it.get().into())).collect()))
     })
 });
@@ -215,6 +219,29 @@ static KEYS: Function = LazyLock::new(|| {
         each_list(args, to, |it| Ok(members(it)?.into_iter().map(|(key, _)| Some(key)).collect()))
     })
 });
+
+/// The values of an object's members, in the order of [`KEYS`].
+static VALUES: Function = LazyLock::new(|| {
+    define("__json_values", only_document, list_of_same_kind, |args, to| {
+        each_list(args, to, |it| {
+            Ok(members(it)?.iter().map(|it| Some(it.1.get().into())).collect())
+        })
+    })
+});
+
+static VALUES_TEXT: Function = LazyLock::new(|| {
+    list_function("__json_values_text", |args, to| {
+        each_list(args, to, |it| members(it)?.iter().map(|it| as_text(it.1)).collect())
+    })
+});
+
+fn list_of_same_kind(types: &[DataType]) -> Result<DataType> {
+    Ok(DataType::new_list(same_kind(types)?, true))
+}
+
+fn quoted(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
+}
 
 fn same_kind(types: &[DataType]) -> Result<DataType> {
     Ok(types[0].clone())

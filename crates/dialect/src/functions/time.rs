@@ -9,6 +9,7 @@ mod casts;
 mod fields;
 mod order;
 mod overloads;
+mod units;
 
 use std::sync::{Arc, LazyLock};
 
@@ -116,6 +117,8 @@ enum Kind {
     Instant,
     Span,
     Int,
+    /// Only a result: a `bigint`, where [`Self::Int`] is an `integer`.
+    Count,
     Float,
     /// A `numeric`. As a result, it has the decimals of the field that the first argument names.
     Exact,
@@ -148,7 +151,7 @@ impl Kind {
             Self::Clock => TIMESTAMP,
             Self::Instant => timestamptz(),
             Self::Span => INTERVAL,
-            Self::Int => DataType::Int64,
+            Self::Int | Self::Count => DataType::Int64,
             Self::Float => DataType::Float64,
             Self::Text | Self::Exact | Self::Series => DataType::Utf8View,
         }
@@ -162,6 +165,7 @@ impl Kind {
             Self::Instant => "timestamp with time zone",
             Self::Span => "interval",
             Self::Int => "integer",
+            Self::Count => "bigint",
             Self::Float => "double precision",
             Self::Exact => "numeric",
             Self::Text => "text",

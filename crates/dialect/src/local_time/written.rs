@@ -16,7 +16,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use pivotwell_calendar::Zone;
 use pivotwell_visit::{PlanWalks, TreeNode};
 
-use super::{LocalTime, RELATIVE_DAYS, StartTimes, innermost, is_instant};
+use super::{LocalTime, RELATIVE_DAYS, StartTimes, innermost};
 use crate::algebra::{map_exprs, mentions, refresh, replace};
 use crate::functions::time::cast_time;
 
@@ -25,7 +25,8 @@ pub const WRITTEN_IN: &str = "pivotwell.written_in";
 
 /// Where and when a definition is written, as it is kept. Older ones have only the zone.
 pub fn origin(zone: &Zone, times: StartTimes) -> String {
-    format!("{}@{}", zone.to_arrow(), times.transaction.timestamp_micros())
+    let order = if zone.day_first { "@DMY" } else { "" };
+    format!("{}@{}{order}", zone.to_arrow(), times.transaction.timestamp_micros())
 }
 
 /// Marks the constants of a plan as written, but for those of the definitions inside it.
@@ -61,11 +62,10 @@ fn may_be_time(text: &str) -> bool {
 fn origin_of(expr: &Expr) -> Option<(&ScalarValue, Option<Zone>, Option<i64>)> {
     let Expr::Literal(text, Some(mark)) = expr else { return None };
     let mut parts = mark.inner().get(WRITTEN_IN)?.split('@');
-    Some((
-        text,
-        parts.next().and_then(Zone::from_arrow),
-        parts.next().and_then(|it| it.parse().ok()),
-    ))
+    let mut zone = parts.next().and_then(Zone::from_arrow);
+    let written_at = parts.next().and_then(|it| it.parse().ok());
+    zone.iter_mut().for_each(|it| it.day_first = parts.next().is_some());
+    Some((text, zone, written_at))
 }
 
 /// Takes the marks off a typed plan.
@@ -110,6 +110,7 @@ fn pin(operand: &mut Expr, to: &DataType) {
         let printed = cast_time(&read, &DataType::Utf8View, &Zone::UTC, false)?;
         ScalarValue::try_from_array(&printed, 0)?.cast_to(&DataType::Utf8)
     };
-    let pinned = is_instant(to).then(with_offset).and_then(Result::ok);
+    let has_date = matches!(to, DataType::Date32 | DataType::Timestamp(..));
+    let pinned = has_date.then(with_offset).and_then(Result::ok);
     *operand = lit(pinned.unwrap_or(text));
 }

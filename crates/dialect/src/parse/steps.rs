@@ -5,10 +5,18 @@ use std::any::TypeId;
 use std::cell::Cell;
 
 use datafusion::sql::sqlparser::ast::Expr;
+<<<<<<< main
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
+||||||| base
+use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
+use datafusion::sql::sqlparser::keywords::Keyword;
+=======
+use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
+use datafusion::sql::sqlparser::keywords::{Keyword, RESERVED_FOR_COLUMN_ALIAS};
+>>>>>>> growth
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::precedence;
 
@@ -19,11 +27,28 @@ const STEPS_A_TOKEN: usize = 4;
 #[derive(Debug)]
 pub struct Counted {
     steps_left: Cell<usize>,
+    has_insert_alias: bool,
 }
 
 impl Counted {
     pub fn new(tokens: usize) -> Self {
-        Self { steps_left: Cell::new(FREE_STEPS + STEPS_A_TOKEN * tokens) }
+        Self { steps_left: Cell::new(FREE_STEPS + STEPS_A_TOKEN * tokens), has_insert_alias: false }
+    }
+
+    /// The parser reads `INSERT INTO t AS alias` only if it may take any other word there for an alias too,
+    /// such as `WITH`. So it may only if the statement's `tokens` have that `AS`.
+    pub fn for_tokens(tokens: &[TokenWithSpan]) -> Self {
+        let is = |it: &TokenWithSpan, keyword| matches!(&it.token, Token::Word(word) if word.keyword == keyword);
+        let into = tokens
+            .windows(2)
+            .position(|it| is(&it[0], Keyword::INSERT) && is(&it[1], Keyword::INTO));
+        let after_name = into.and_then(|at| {
+            tokens.iter().skip(at + 3).step_by(2).find(|it| it.token != Token::Period)
+        });
+        Self {
+            has_insert_alias: after_name.is_some_and(|it| is(it, Keyword::AS)),
+            ..Self::new(tokens.len())
+        }
     }
 
     pub fn is_spent(&self) -> bool {
@@ -42,6 +67,15 @@ macro_rules! as_generic {
 impl Dialect for Counted {
     fn dialect(&self) -> TypeId {
         TypeId::of::<GenericDialect>()
+    }
+
+    /// `ON` ends the select list in `INSERT … SELECT 1 ON CONFLICT`.
+    fn is_column_alias(&self, word: &Keyword, _: &mut Parser) -> bool {
+        *word != Keyword::ON && !RESERVED_FOR_COLUMN_ALIAS.contains(word)
+    }
+
+    fn supports_insert_table_alias(&self) -> bool {
+        self.has_insert_alias
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {

@@ -7,9 +7,11 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator};
 
 use super::Pushdown;
 use super::predicate::{
-    equated_columns, factored_conjuncts, for_equal_columns, implied, rejects_nulls,
+    as_null_safe_equality, equated_columns, factored_conjuncts, for_equal_columns, implied,
+    rejects_nulls,
 };
 use crate::algebra::{balanced, filter, reads_only, take};
+use crate::functions::first_match::{is_first_match, keeps_first_match};
 
 /// One input of a join, and the conjuncts bound for it.
 struct Side<'a> {
@@ -23,9 +25,13 @@ struct Side<'a> {
 
 impl Pushdown<'_> {
     pub(super) fn join(&self, mut join: Join, mut above: Vec<Expr>) -> Result<LogicalPlan> {
+        // Filters above such a join test the first match, and must not help to choose it.
+        if !keeps_first_match(&join) {
+            join.join_type = tightened(&join, &above);
+        }
         let written = join.filter.take().map(factored_conjuncts).unwrap_or_default();
-        let (volatile, mut on): (Vec<_>, Vec<_>) = written.into_iter().partition(Expr::is_volatile);
-        join.join_type = tightened(&join, &above);
+        let (fixed, mut on): (Vec<_>, Vec<_>) =
+            written.into_iter().partition(|it| it.is_volatile() || is_first_match(it));
         if join.join_type == JoinType::Inner {
             on.append(&mut above);
         }
@@ -45,7 +51,7 @@ impl Pushdown<'_> {
         join.left = Arc::new(self.push(take(join.left), left)?);
         join.right = Arc::new(self.push(take(join.right), right)?);
         let mut residual = extract_keys(&mut join, on);
-        residual.extend(volatile);
+        residual.extend(fixed);
         join.filter = balanced(residual, Expr::and);
         Ok(filter(LogicalPlan::Join(join), above))
     }
@@ -110,6 +116,7 @@ fn extract_keys(join: &mut Join, conjuncts: Vec<Expr>) -> Vec<Expr> {
         |expr: &Expr, side: &LogicalPlan| expr.any_column_refs() && reads_only(expr, side.schema());
     let (mut residual, mut strict_keys) = (vec![], vec![]);
     for conjunct in conjuncts {
+        let conjunct = as_null_safe_equality(&conjunct).unwrap_or(conjunct);
         let (key, op) = match &conjunct {
             Expr::BinaryExpr(pair)
                 if matches!(pair.op, Operator::Eq | Operator::IsNotDistinctFrom) =>

@@ -37,6 +37,18 @@ fn branches(predicate: &Expr) -> Vec<Vec<&Expr>> {
     split_binary(predicate, Operator::Or).into_iter().map(split_conjunction).collect()
 }
 
+/// `a = b OR (a IS NULL AND b IS NULL)` is true exactly where `a IS NOT DISTINCT FROM b` is.
+pub fn as_null_safe_equality(predicate: &Expr) -> Option<Expr> {
+    let mut branches = branches(predicate);
+    branches.sort_by_key(Vec::len);
+    let [equal, nulls] = &branches[..] else { return None };
+    let [Expr::BinaryExpr(pair)] = equal[..] else { return None };
+    let (left, right) = (pair.left.as_ref().clone(), pair.right.as_ref().clone());
+    let are_tested = [&left, &right].iter().all(|&it| nulls.contains(&&it.clone().is_null()));
+    (pair.op == Operator::Eq && nulls.len() == 2 && are_tested && left != right)
+        .then(|| datafusion::logical_expr::binary_expr(left, Operator::IsNotDistinctFrom, right))
+}
+
 fn same_test(one: &Expr, other: &Expr) -> bool {
     match (one, other) {
         (Expr::BinaryExpr(a), Expr::BinaryExpr(b)) if a.op == Operator::Eq && b.op == a.op => {

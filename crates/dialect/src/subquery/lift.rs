@@ -62,7 +62,7 @@ impl Lifted {
     }
 
     /// Whether all the rows that one outer row sees have the same keys.
-    fn is_keyed(&self) -> bool {
+    pub fn is_keyed(&self) -> bool {
         self.conditions.iter().all(|condition| match condition {
             Expr::BinaryExpr(pair)
                 if matches!(pair.op, Operator::Eq | Operator::IsNotDistinctFrom) =>
@@ -457,7 +457,7 @@ impl<'a> Lifter<'a> {
 }
 
 /// Projects `exprs`, and passes on the columns that lifting has added.
-fn select(input: Lifted, mut exprs: Vec<Expr>) -> Result<Lifted> {
+pub(super) fn select(input: Lifted, mut exprs: Vec<Expr>) -> Result<Lifted> {
     exprs.extend(input.keys());
     exprs.extend(input.position.clone());
     input.map(|plan| project(plan, exprs))

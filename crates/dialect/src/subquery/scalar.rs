@@ -79,7 +79,8 @@ impl Unnester {
         if !has_at_most_one_row(&inner) {
             return self.checked_scalar(outer, inner, value);
         }
-        let lifted = self.lift(&outer.source, inner)?;
+        let first = self.first_row(&outer.source, &inner)?;
+        let lifted = first.map_or_else(|| self.lift(&outer.source, inner), Ok)?;
         let (lifted, mut values) = export(self, lifted, vec![value])?;
         let kind = if always_a_row { JoinType::Inner } else { JoinType::Left };
         outer.join(kind, lifted.plan, lifted.conditions)?;
@@ -126,7 +127,10 @@ impl Unnester {
     fn join_row(&mut self, outer: &mut Outer, row: Row) -> Result<Vec<Expr>> {
         let results = match row.totals {
             Some(totals) => {
-                let groups = self.lift_groups(&outer.source, totals.clone())?;
+                let groups = match self.extreme(&outer.source, totals)? {
+                    Some(first) => first,
+                    None => self.lift_groups(&outer.source, totals.clone())?,
+                };
                 let (groups, results) = self.totals(totals, groups)?;
                 let kind =
                     if groups.conditions.is_empty() { JoinType::Inner } else { JoinType::Left };

@@ -10,8 +10,16 @@ use pivotwell_protocol::{Error, SqlState};
 
 use super::exprs::call;
 use crate::functions::{
+<<<<<<< main
     ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_JOINED, JSON_PATH, Json, SLICE, TEXT, UNTYPED,
     failure, is_printed, item_type,
+||||||| base
+    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_JOINED, Json, SLICE, TEXT, UNTYPED, is_printed,
+    item_type,
+=======
+    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_CONTAINS, JSON_JOINED, JSON_WITHOUT, Json,
+    OVERLAPS, SLICE, TEXT, UNTYPED, is_printed, item_type,
+>>>>>>> growth
 };
 use crate::parse::take;
 
@@ -127,13 +135,16 @@ pub fn without_dimensions(value: planned::Expr, beside: &DataType) -> planned::E
     }
 }
 
-/// `@>`, `<@` and `||`. Beside an array or `jsonb`, a constant of no type is one too.
+/// `@>`, `<@`, `&&`, `||` and the `-` of `jsonb`. Beside an array or `jsonb`, a constant of no type is one too.
 pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
     let RawBinaryExpr { op, mut left, mut right } = pair;
     let (Ok(mut left_type), Ok(mut right_type)) = (left.get_type(schema), right.get_type(schema))
     else {
         return Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }));
     };
+    if op == BinaryOperator::Minus && Json::of(&left_type) == Some(Json::Binary) {
+        return Ok(PlannerResult::Planned(JSON_WITHOUT.call(vec![left, right])));
+    }
     let adopt = |operand: &mut planned::Expr, own: &mut DataType, other: &DataType| {
         let is_open = operand.as_literal().is_some() && (own.is_string() || own.is_null());
         if is_open && (item_type(other).is_some() || Json::of(other) == Some(Json::Binary)) {
@@ -148,16 +159,25 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
     let is_decimal = |it: &DataType| item_type(it).unwrap_or(it).is_decimal();
     Ok(PlannerResult::Planned(match op {
         BinaryOperator::AtArrow if has_list => INCLUDES.call(vec![left, right]),
+        BinaryOperator::PGOverlap if has_list => OVERLAPS.call(vec![left, right]),
         BinaryOperator::ArrowAt if has_list => INCLUDES.call(vec![right, left]),
         BinaryOperator::StringConcat if has_list && left_type == right_type => {
             CONCATENATION.call(vec![left, right])
         }
-        BinaryOperator::StringConcat
+        BinaryOperator::StringConcat | BinaryOperator::AtArrow | BinaryOperator::ArrowAt
             if types.iter().any(|it| Json::of(it) == Some(Json::Binary))
                 && types.iter().all(|it| it.is_null() || Json::of(it) == Some(Json::Binary)) =>
         {
             let document = |operand| planned::cast(operand, Json::Binary.data_type());
-            JSON_JOINED.call(vec![document(left), document(right)])
+            match op {
+                BinaryOperator::AtArrow => {
+                    JSON_CONTAINS.call(vec![document(left), document(right)])
+                }
+                BinaryOperator::ArrowAt => {
+                    JSON_CONTAINS.call(vec![document(right), document(left)])
+                }
+                _ => JSON_JOINED.call(vec![document(left), document(right)]),
+            }
         }
         // The planner finds no common type for some numbers.
         BinaryOperator::StringConcat

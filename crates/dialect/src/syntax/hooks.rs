@@ -117,6 +117,11 @@ impl ExprPlanner for Hooks {
             Ok(DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) => i32::from(scale),
             _ => 0,
         };
+        let is_jsonb = |operand: &Expr| {
+            operand
+                .get_type(schema)
+                .is_ok_and(|it| it == crate::functions::Json::Binary.data_type())
+        };
         // It takes a quoted constant to have the scale of the other factor.
         let decimals = || match [&pair.left, &pair.right] {
             [quoted, other] | [other, quoted] if is_quoted(quoted) => 2 * scale(other),
@@ -128,7 +133,11 @@ impl ExprPlanner for Hooks {
                 let right = read_as(pair.right, &left, schema);
                 return Ok(PlannerResult::Original(RawBinaryExpr { left, right, ..pair }));
             }
-            BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::StringConcat => {
+            BinaryOperator::Minus if is_jsonb(&pair.left) => return arrays::operator(pair, schema),
+            BinaryOperator::AtArrow
+            | BinaryOperator::ArrowAt
+            | BinaryOperator::PGOverlap
+            | BinaryOperator::StringConcat => {
                 return arrays::operator(pair, schema);
             }
             // The planner refuses a product of more decimals than a type can have.

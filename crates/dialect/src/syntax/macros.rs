@@ -14,6 +14,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{VisitMut, visit_expressions_mut};
 
 use super::exprs::{binary, call, cast, count_known, drawn_group, interpolated, unnamed};
+use super::{borrowed, json};
 use crate::functions::read_items;
 use crate::names::folded;
 use crate::parse::take;
@@ -42,6 +43,8 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("json_array_elements_text", 1, "unnest(json_elements_text($1))"),
     ("json_array_length", 1, "cardinality(json_elements($1))"),
     ("json_object_keys", 1, "unnest(json_keys($1))"),
+    ("json_set", 3, "json_set($1, $2, $3, true)"),
+    ("json_set", 4, "__json_set(CAST($1 AS jsonb), CAST($2 AS text[]), CAST($3 AS jsonb), $4)"),
     ("quote_literal", 1, "nullif(format('%L', CAST($1 AS text)), 'NULL')"),
     ("quote_nullable", 1, "format('%L', CAST($1 AS text))"),
     ("regexp_matches", 2, "unnest(regexp_all($1, $2))"),
@@ -54,7 +57,10 @@ const MACROS: &[(&str, usize, &str)] = &[
 
 /// The functions that are known only here.
 pub fn macro_names() -> impl Iterator<Item = &'static str> {
-    MACROS.iter().map(|(name, ..)| *name).chain([
+    let others = borrowed::other_names().chain(borrowed::AGGREGATES).chain(json::BUILDERS);
+    MACROS.iter().chain(borrowed::MACROS).map(|(name, ..)| *name).chain(others).chain([
+        "json_each",
+        "json_each_text",
         "json_extract_path",
         "json_extract_path_text",
         "localtime",
@@ -66,8 +72,25 @@ pub fn macro_names() -> impl Iterator<Item = &'static str> {
 
 pub fn expand(expr: &mut Expr) -> Result<()> {
     let expanded = match expr {
+<<<<<<< main
         Expr::Function(function) => function_call(function)?,
         Expr::BinaryOp { left, op, right } => operator_call(left, op, right)?,
+||||||| base
+        Expr::Function(function) => function_call(function)?,
+        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
+            json_operator(left, right)?
+        }
+=======
+        Expr::Function(function) => {
+            let Some(expanded) = function_call(function)? else { return Ok(()) };
+            *expr = expanded;
+            return if is_expanded_again(expr) { expand(expr) } else { Ok(()) };
+        }
+        Expr::Like { .. } | Expr::ILike { .. } => each_pattern(expr)?,
+        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
+            json_operator(left, right)?
+        }
+>>>>>>> growth
         Expr::Substring {
             expr,
             substring_from: Some(pattern),
@@ -90,6 +113,7 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             None
         }
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
+<<<<<<< main
             while let Expr::Nested(inner) = &mut **right
                 && matches!(
                     **inner,
@@ -98,6 +122,11 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             {
                 **right = take(inner);
             }
+||||||| base
+            if let Expr::Array(written) = &mut **right {
+                mark_texts(&mut written.elem);
+=======
+>>>>>>> growth
             if quoted(right).is_some() {
                 read_array(right)?;
                 leave_items_open(right);
@@ -114,6 +143,58 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
+/// Whether what a call stands for is itself a call of a macro. The walk goes on only into its arguments.
+fn is_expanded_again(expanded: &Expr) -> bool {
+    matches!(expanded, Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+        if body(&name.to_string(), list.args.len()).is_some())
+}
+
+/// `LIKE ANY` or `LIKE ALL` of a list that is written out, as one test for each pattern.
+fn each_pattern(test: &mut Expr) -> Result<Option<Expr>> {
+    let (Expr::Like { any, pattern, .. } | Expr::ILike { any, pattern, .. }) = test else {
+        return Ok(None);
+    };
+    let (mut list, op) = match &mut **pattern {
+        list if std::mem::take(any) => (take(list), BinaryOperator::Or),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if name.to_string().eq_ignore_ascii_case("all") && list.args.len() == 1 =>
+        {
+            let Some(list) = unnamed(&mut list.args[0]) else { return Ok(None) };
+            (take(list), BinaryOperator::And)
+        }
+        _ => return Ok(None),
+    };
+    while let Expr::Nested(inner) = &mut list {
+        list = take(inner);
+    }
+    read_array(&mut list)?;
+    let patterns = match list {
+        Expr::Array(Array { elem, .. }) | Expr::Tuple(elem) => elem,
+        _ => Vec::new(),
+    };
+    let each = patterns.into_iter().map(|own| {
+        let mut one = test.clone();
+        if let Expr::Like { pattern, .. } | Expr::ILike { pattern, .. } = &mut one {
+            **pattern = own;
+        }
+        one
+    });
+    let all =
+        crate::algebra::balanced(each.collect(), |left, right| binary(left, op.clone(), right));
+    let refusal = || Error::unsupported("LIKE ANY or ALL of patterns that are not written out");
+    all.map(|it| Some(Expr::Nested(it.into()))).ok_or_else(refusal)
+}
+
+/// The keys and the values that `json_each` or its kin yields as rows, if it is such a function.
+pub fn members_of(name: &str, args: &[Expr]) -> Option<Vec<Expr>> {
+    let values = match (&*as_json(name), args) {
+        ("json_each", [_]) => "__json_values",
+        ("json_each_text", [_]) => "__json_values_text",
+        _ => return None,
+    };
+    Some(["json_keys", values].map(|it| call(it, with_document(name, args.to_vec()))).into())
+}
+
 /// The list whose elements a function yields as rows, if it is such a function.
 pub fn rows_of(name: &str, args: &[Expr]) -> Option<Expr> {
     let body = body(&as_json(name), args.len())?.strip_prefix("unnest")?;
@@ -127,7 +208,11 @@ pub fn yields_rows(name: &str) -> bool {
 }
 
 fn body(name: &str, arguments: usize) -> Option<&'static str> {
-    MACROS.iter().find(|(own, count, _)| *own == name && *count == arguments).map(|row| row.2)
+    MACROS
+        .iter()
+        .chain(borrowed::MACROS)
+        .find(|(own, count, _)| *own == name && *count == arguments)
+        .map(|row| row.2)
 }
 
 /// A function of `jsonb` makes its first argument one, and a function of `json` a constant.
@@ -170,6 +255,14 @@ pub fn fill(body: &str, args: &[Expr]) -> Result<Expr> {
 fn function_call(function: &mut Function) -> Result<Option<Expr>> {
     let [name] = function.name.0.as_mut_slice() else { return Ok(None) };
     let Some(written) = name.as_ident().map(folded) else { return Ok(None) };
+    let is_positional = |it: &mut FunctionArg| unnamed(it).is_some();
+    if let FunctionArguments::List(list) = &mut function.args
+        && list.args.iter_mut().all(is_positional)
+        && let Some(expanded) =
+            json::expand(&written, function)?.or(borrowed::expand(&written, function)?)
+    {
+        return Ok(Some(expanded));
+    }
     let name = as_json(&written);
     let list = match &mut function.args {
         FunctionArguments::Subquery(query) if name == "array" => return array_of(query).map(Some),
@@ -241,6 +334,7 @@ fn each_fraction(function: &Function, is_continuous: bool) -> Result<Option<Expr
     fill(&format!("CASE WHEN {test} THEN $2 END"), &parts).map(Some)
 }
 
+<<<<<<< main
 /// The operators of JSON, and `^@`.
 fn operator_call(left: &mut Expr, op: &BinaryOperator, right: &mut Expr) -> Result<Option<Expr>> {
     use BinaryOperator::{Arrow, HashArrow, HashLongArrow, LongArrow, PGStartsWith};
@@ -248,6 +342,41 @@ fn operator_call(left: &mut Expr, op: &BinaryOperator, right: &mut Expr) -> Resu
         PGStartsWith => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
         Arrow | LongArrow => "json_member",
         HashArrow | HashLongArrow => read_array(right).map(|()| "json_path")?,
+||||||| base
+/// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
+fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
+    let Expr::BinaryOp { left, right: name, .. } = left else { return Ok(None) };
+    let Expr::Identifier(Ident { value: op, quote_style: None, .. }) = name.as_ref() else {
+        return Ok(None);
+    };
+    let function = match op.as_str() {
+        "^@" => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
+        "->" | "->>" => "json_member",
+        "#>" | "#>>" => read_array(right).map(|()| "json_path")?,
+=======
+/// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
+fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
+    let Expr::BinaryOp { left, right: name, .. } = left else { return Ok(None) };
+    let Expr::Identifier(Ident { value: op, quote_style: None, .. }) = name.as_ref() else {
+        return Ok(None);
+    };
+    let function = match op.as_str() {
+        "^@" => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
+        "?" => {
+            return fill(
+                "__json_has_any($1, ARRAY[CAST($2 AS text)]) OR $2 <> $2",
+                &[take(left), take(right)],
+            )
+            .map(Some);
+        }
+        "?|" | "?&" => {
+            let test = if op == "?|" { "__json_has_any" } else { "__json_has_all" };
+            return fill(&format!("{test}($1, CAST($2 AS text[]))"), &[take(left), take(right)])
+                .map(Some);
+        }
+        "->" | "->>" => "json_member",
+        "#>" | "#>>" => read_array(right).map(|()| "json_path")?,
+>>>>>>> growth
         _ => return Ok(None),
     };
     Ok(Some(json_part(function, take(left), take(right), matches!(op, LongArrow | HashLongArrow))))

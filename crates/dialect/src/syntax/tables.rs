@@ -57,7 +57,8 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
             name @ (SERIES | "range") if numbered || args.iter().any(is_computed) => {
                 Some(vec![call(name, args)])
             }
-            name => super::macros::rows_of(name, &args).map(|list| vec![list]),
+            name => super::macros::members_of(name, &args)
+                .or_else(|| super::macros::rows_of(name, &args).map(|list| vec![list])),
         }
     };
     let (name, args, alias, numbered) = match table {
@@ -76,7 +77,12 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
     if let Some(array_exprs) = list(name, args, numbered) {
         let function = last_part(name).filter(|it| it != "unnest");
         let is_of_json = function.as_ref().is_some_and(|it| it.contains("_array_elements"));
+        let has_members = function.as_ref().is_some_and(|it| it.contains("_each"));
         let mut alias = alias.take().or(function.map(called));
+        if let Some(alias) = alias.as_mut().filter(|_| has_members) {
+            let names = ["key", "value"].into_iter().skip(alias.columns.len());
+            alias.columns.extend(names.map(TableAliasColumnDef::from_name));
+        }
         if let Some(alias) = alias.as_mut().filter(|it| it.columns.is_empty())
             && is_of_json
             && series != SeriesColumn::Value
@@ -92,6 +98,34 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
         };
     }
     number_items(table)
+}
+
+/// An ordinary function in `FROM` yields one row, whose column is named like its alias.
+pub fn scalar_as_row(table: &mut TableFactor) -> pivotwell_protocol::Result<()> {
+    let (TableFactor::Function { name, args, alias, with_ordinality: false, .. }
+    | TableFactor::Table {
+        name,
+        args: Some(ast::TableFunctionArgs { args, .. }),
+        alias,
+        with_ordinality: false,
+        ..
+    }) = table
+    else {
+        return Ok(());
+    };
+    let is_ordinary =
+        |it: &String| crate::session::is_scalar(it) && !matches!(it.as_str(), SERIES | "range");
+    let Some(function) = last_part(name).filter(is_ordinary) else { return Ok(()) };
+    let alias = alias.take().unwrap_or_else(|| called(function.clone()));
+    let expr = call(&function, args.iter_mut().filter_map(unnamed).map(take).collect());
+    let mut subquery = all_of(table.clone())?;
+    if let SetExpr::Select(select) = subquery.body.as_mut() {
+        select.from.clear();
+        select.projection =
+            vec![ast::SelectItem::ExprWithAlias { expr, alias: alias.name.clone() }];
+    }
+    *table = TableFactor::Derived { lateral: true, subquery, alias: Some(alias), sample: None };
+    Ok(())
 }
 
 /// Whether a bound of a series is known only when the query runs.

@@ -46,6 +46,16 @@ pub fn interval(mut written: ast::Interval) -> Result<Expr> {
         }
         _ => written.fractional_seconds_precision.take(),
     };
+    if let (Expr::Nested(count), Some(unit), None, None, None) = (
+        &*written.value,
+        &written.leading_field,
+        &written.last_field,
+        written.leading_precision,
+        decimals,
+    ) {
+        let one = text(format!("1 {}", name_of(unit)));
+        return fill("$1 * CAST($2 AS interval)", &[*count.clone(), one]);
+    }
     let Some(constant) = constant.filter(|_| written.leading_precision.is_none()) else {
         return Err(Error::unsupported(format!("{written}"))
             .with_hint("Multiply a constant, as in n * INTERVAL '1 day', or cast a text."));

@@ -44,6 +44,7 @@ pub fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
     if can_cast(from, to) {
         return Ok(());
     }
+    let [from, to] = [from, to].map(crate::names::type_name);
     Err(failure(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
 }
 
@@ -135,7 +136,7 @@ fn lists_and_items(function: &str) -> &'static str {
     match function {
         "any_item" | "array_append" | "item_position" | "item_positions" => "Li",
         "array_prepend" => "iL",
-        "array_concat" | "array_includes" => "LL",
+        "array_concat" | "array_includes" | "array_overlaps" => "LL",
         "replace_items" | "__replace_characters" => "Lii",
         _ => "",
     }

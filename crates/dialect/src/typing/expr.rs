@@ -505,7 +505,6 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             let construct = name.trim_start_matches("make_").to_uppercase();
             unify(call.args.iter_mut().collect(), schema, Meeting::Choice(&construct))?;
         }
-        "nvl2" => unify(call.args.iter_mut().skip(1).collect(), schema, Meeting::Choice("NVL2"))?,
         // They take any type as they are planned, and only Arrow's decimals as they run.
         name if (name == "to_date" || name.starts_with("to_timestamp_"))
             && let [count] = &mut call.args[..]

@@ -17,10 +17,10 @@ use super::keys::{Finish, choose_by_key};
 use super::text_types::{self, base_of, common_of, converted, read_beside};
 use crate::algebra::{named, project};
 use crate::functions::{
-    BYTE_LENGTH, BYTE_NUMBER, BYTES, CONCATENATION, IN_ROW, INCLUDES, JSON_JOINED, Json,
-    KEYED_CHARACTERS, LIKE_PATTERN, NAMED_CAST, OF_KEYED, OVERLAY, PRINT, REPLACE_CHARACTERS,
-    RESPELL_REGEX, TEXT, TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, cast_of_text, failure, is_bytea,
-    is_padded, item_type, padded_width, with_replaced, with_type,
+    BYTE_LENGTH, BYTE_NUMBER, BYTES, CONCATENATION, IN_ROW, JSON_JOINED, Json, KEYED_CHARACTERS,
+    LIKE_PATTERN, NAMED_CAST, OF_KEYED, OVERLAY, PRINT, REPLACE_CHARACTERS, RESPELL_REGEX, TEXT,
+    TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, cast_of_text, failure, is_bytea, is_padded, item_type,
+    padded_width, with_replaced, with_type,
 };
 use crate::local_time::innermost;
 use crate::sql_type::{BaseType, SqlType};
@@ -212,7 +212,14 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<SqlType>
         {
             return text_types::meet(std::mem::take(&mut texts), schema);
         }
+<<<<<<< main
         _ if call.func == *INCLUDES => {
+||||||| base
+        _ if call.func == *INCLUDES => {
+            read_compared(&mut call.args.iter_mut().collect::<Vec<_>>(), false, schema)?;
+=======
+        "array_includes" | "array_overlaps" => {
+>>>>>>> growth
             read_compared(&mut call.args.iter_mut().collect::<Vec<_>>(), schema)?;
             0
         }
@@ -459,7 +466,7 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
             call.args[0] = convert(with_padding(first.clone(), schema)?, &own, &wanted);
             return Ok(());
         }
-        "octet_length" => {
+        "octet_length" | "__json_of" | "__json_of_group" => {
             call.args[0] = with_padding(first.clone(), schema)?;
             return Ok(());
         }

@@ -93,14 +93,22 @@ fn checked_for_datafusion(arg: Expr, in_nanoseconds: bool, schema: &DFSchema) ->
     }
 }
 
-/// A cast of a constant that involves time. `None` if it must wait for the zone, or fails.
+/// A cast of a constant that involves time. `None` if it must wait for the zone or the `DateStyle`, or fails.
 pub fn folded(constant: &ScalarValue, to: &DataType) -> Option<ScalarValue> {
     let from = constant.data_type();
     if is_instant(innermost(&from)) != is_instant(innermost(to)) && !constant.is_null() {
         return None;
     }
-    let cast = cast_time(&constant.to_array().ok()?, to, &Zone::UTC, false);
-    ScalarValue::try_from_array(&cast.ok()?, 0).ok()
+    let read = |day_first| {
+        let mut zone = Zone::UTC;
+        zone.day_first = day_first;
+        let cast = cast_time(&constant.to_array().ok()?, to, &zone, false);
+        ScalarValue::try_from_array(&cast.ok()?, 0).ok()
+    };
+    let text = constant.try_as_str().flatten().map(str::as_bytes);
+    let year_leads =
+        text.and_then(|it| it.get(..4)).is_some_and(|it| it.iter().all(u8::is_ascii_digit));
+    read(false).filter(|it| year_leads || read(true).as_ref() == Some(it))
 }
 
 /// Whether casts of a constant, which wait for the zone, are sure to give a timestamp of nanoseconds.

@@ -89,6 +89,7 @@ fn prints(part: &Expr) -> bool {
         Expr::ScalarFunction(call) => {
             matches!(call.name(), "array_text" | "concat" | "concat_ws" | "format")
                 || matches!(call.name(), "__character" | "__items_of_kind" | "__name")
+                || matches!(call.name(), "__json_of" | "__json_of_group")
         }
         _ => false,
     }

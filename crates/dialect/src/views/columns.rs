@@ -3,6 +3,8 @@
 //! The view is planned against the columns that each relation had, in their order. One that has
 //! since been lost is there too, with a type that marks it, so that its name cannot come to mean
 //! something else. The view fails if it does more with that column than pass it on unread.
+//!
+//! A column that the user was not granted is marked in the same way, so no plan holds its values.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,15 +16,18 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{PlanWalks, TreeNode};
 
-use super::StoredView;
+use super::{ReadColumn, StoredView};
 use crate::algebra::{columns, named, project};
 use crate::functions::is_number;
 use crate::names::{column_names, type_name};
 
 /// Begins the name of the one field of a lost column's type, before that column's name.
 const LOST: &str = "\0lost ";
+/// The same for a column that was not granted, before the name of its relation.
+const DENIED: &str = "\0denied ";
 const REMEDY: &str = "Restore the column, or define the view again with CREATE OR REPLACE VIEW.";
 
+<<<<<<< main
 /// The columns that a relation had `then`, as far as it has them `now`.
 pub fn as_then(now: &SchemaRef, then: &[(String, String)]) -> SchemaRef {
     let lost = |name: &String| {
@@ -35,19 +40,78 @@ pub fn as_then(now: &SchemaRef, then: &[(String, String)]) -> SchemaRef {
         Vec::from_iter(then.iter().map(|(name, _)| field(name))),
         now.metadata().clone(),
     ))
+||||||| base
+/// The columns of these `names`, as far as the relation has them `now`.
+pub fn as_then(now: &SchemaRef, names: &[String]) -> SchemaRef {
+    let lost = |name: &String| {
+        let mark = Field::new(format!("{LOST}{name}"), DataType::Null, true);
+        Arc::new(Field::new_struct(name, vec![mark], true))
+    };
+    let field =
+        |name: &String| now.fields().find(name).map_or_else(|| lost(name), |it| it.1.clone());
+    Arc::new(Schema::new_with_metadata(
+        Vec::from_iter(names.iter().map(field)),
+        now.metadata().clone(),
+    ))
+=======
+/// The columns that a view has `read`, under their names of then, as far as the relation has them `now`.
+pub fn as_then(now: &SchemaRef, read: &[ReadColumn]) -> SchemaRef {
+    let fields = read.iter().map(|column| match find(now, column) {
+        Some(field) => Arc::new(field.clone().with_name(&column.then)),
+        None => marked(&column.then, format!("{LOST}{}", column.then)),
+    });
+    Arc::new(Schema::new_with_metadata(Vec::from_iter(fields), now.metadata().clone()))
+>>>>>>> growth
 }
 
+fn find<'a>(now: &'a Schema, column: &ReadColumn) -> Option<&'a Field> {
+    now.field_with_name(column.now.as_ref()?).ok()
+}
+
+/// The columns of `relation`, of which only the `granted` ones can be read.
+pub fn only_granted(all: &SchemaRef, granted: &[String], relation: &str) -> SchemaRef {
+    let fields = all.fields().iter().map(|field| match granted.contains(field.name()) {
+        true => field.clone(),
+        false => marked(field.name(), format!("{DENIED}{relation}")),
+    });
+    Arc::new(Schema::new_with_metadata(Vec::from_iter(fields), all.metadata().clone()))
+}
+
+fn marked(column: &str, mark: String) -> Arc<Field> {
+    Arc::new(Field::new_struct(column, vec![Field::new(mark, DataType::Null, true)], true))
+}
+
+/// The mark of a column that is lost, or was not granted.
 fn lost_column(field: &Field) -> Option<String> {
     let DataType::Struct(parts) = field.data_type() else { return None };
-    parts.first()?.name().strip_prefix(LOST).map(String::from)
+    Some(parts.first()?.name()).filter(|it| it.starts_with(LOST) || it.starts_with(DENIED)).cloned()
 }
 
-/// The `wanted` columns, taken from `plan` by name. A lost one is NULL.
-pub fn select(plan: LogicalPlan, wanted: &DFSchema) -> Planned<LogicalPlan> {
+/// Fails if the user was not granted this column.
+pub fn check_granted(field: &Field) -> Result<()> {
+    lost_column(field).as_deref().and_then(denial).map_or(Ok(()), Err)
+}
+
+fn denial(mark: &str) -> Option<Error> {
+    let message = format!("permission denied for table {}", mark.strip_prefix(DENIED)?);
+    Some(
+        Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+            .with_hint("Name only the columns that you were granted."),
+    )
+}
+
+/// The `wanted` columns, taken from `plan` by name, or by the name now of one that was `read`. A lost
+/// one is NULL.
+pub fn select(plan: LogicalPlan, wanted: &DFSchema, read: &[ReadColumn]) -> Planned<LogicalPlan> {
     let values = wanted.iter().map(|(table, field)| {
+        let renamed =
+            read.iter().find(|it| it.then == *field.name()).and_then(|it| it.now.as_ref());
         let value = match lost_column(field) {
             Some(_) => lit(ScalarValue::Null),
-            None => plan.schema().qualified_field_with_unqualified_name(field.name())?.into(),
+            None => plan
+                .schema()
+                .qualified_field_with_unqualified_name(renamed.unwrap_or(field.name()))?
+                .into(),
         };
         Ok(named(value, &Column::from((table, field))))
     });
@@ -59,7 +123,7 @@ pub fn select(plan: LogicalPlan, wanted: &DFSchema) -> Planned<LogicalPlan> {
 pub fn hold_to(plan: LogicalPlan, wanted: &Schema) -> Planned<LogicalPlan> {
     let table = plan.schema().iter().next().and_then(|(table, _)| table.cloned());
     let fields = wanted.fields().iter().map(|field| (table.clone(), field.clone()));
-    select(plan, &DFSchema::new_with_metadata(fields.collect(), Default::default())?)
+    select(plan, &DFSchema::new_with_metadata(fields.collect(), Default::default())?, &[])
 }
 
 /// Exactly the columns that a view was made with, of the plan of its query.
@@ -77,7 +141,9 @@ pub fn check_none_lost(view: &str, plan: &LogicalPlan) -> Result<()> {
         needed = needed.take().or_else(|| lost_and_read(node));
         Ok(TreeNodeRecursion::Continue)
     });
-    needed.map_or(Ok(()), |column| Err(lost(view, &column)))
+    needed.map_or(Ok(()), |mark| {
+        Err(denial(&mark).unwrap_or_else(|| lost(view, &mark[LOST.len()..])))
+    })
 }
 
 fn lost_among(schema: &DFSchema) -> Option<String> {
@@ -129,8 +195,17 @@ pub fn first_lost(
     now: &BTreeMap<String, SchemaRef>,
 ) -> Option<Error> {
     let lost_columns = view.reads.iter().flat_map(|(relation, then)| {
+<<<<<<< main
         let is_lost = |it: &&String| now.get(relation).is_some_and(|now| now.index_of(it).is_err());
         then.iter().map(|it| &it.0).filter(is_lost).collect::<Vec<_>>()
+||||||| base
+        let is_lost = |it: &&String| now.get(relation).is_some_and(|now| now.index_of(it).is_err());
+        then.iter().filter(is_lost).collect::<Vec<_>>()
+=======
+        let is_lost =
+            |it: &&ReadColumn| now.get(relation).is_some_and(|now| find(now, it).is_none());
+        then.iter().filter(is_lost).map(|it| &it.then).collect::<Vec<_>>()
+>>>>>>> growth
     });
     let text = view.query.to_ascii_lowercase();
     let likeliest = lost_columns.min_by_key(|column| !text.contains(&column.to_ascii_lowercase()));

@@ -23,10 +23,18 @@ use datafusion::sql::sqlparser::ast::{self, Query};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::PlanWalks;
 
+<<<<<<< main
 use super::{STAND_INS, StoredView, Use, UsedViews, columns, name_in, relations_in};
+||||||| base
+use super::{STAND_INS, Use, UsedViews, columns, name_in, relations_in};
+=======
+use super::resolve::{Named, Use};
+use super::{ReadColumn, STAND_INS, UsedRelations, columns};
+>>>>>>> growth
 use crate::barrier::{self, conceal};
 use crate::{CATALOG, SCHEMA, WRITTEN_IN, to_error, written_in};
 
+<<<<<<< main
 /// The plans of a statement's views, by the names of their stand-ins.
 #[derive(Default)]
 pub struct SealedViews(HashMap<String, SealedView>);
@@ -36,16 +44,42 @@ struct SealedView {
     plan: LogicalPlan,
     /// Whether a column below it has got its first type since the view was made.
     follows_a_first_type: bool,
+||||||| base
+/// The plans of a statement's views, by the names of their stand-ins.
+#[derive(Default)]
+pub struct SealedViews(HashMap<String, (String, LogicalPlan)>);
+=======
+/// The plans of a statement's views.
+pub struct SealedViews {
+    /// By the names of their stand-ins.
+    plans: HashMap<String, Arc<LogicalPlan>>,
+    /// What the statement's own query names.
+    named: Vec<Named>,
+>>>>>>> growth
 }
 
-impl UsedViews {
-    /// `state` must have the tables of all their queries.
+impl UsedRelations {
+    /// `state` must have all of their tables.
     pub async fn seal(self, state: &SessionState) -> Result<SealedViews> {
+<<<<<<< main
         let mut sealed = SealedViews::default();
         for mut used in self.0 {
             let planned = sealed.plan_view(state, &mut used).await;
             let view = planned.map_err(|it| if used.is_hidden { conceal(it, None) } else { it })?;
             sealed.0.insert(used.stand_in, view);
+||||||| base
+        let mut sealed = SealedViews::default();
+        for mut used in self.0 {
+            let planned = sealed.plan_view(state, &mut used).await;
+            let plan = planned.map_err(|it| if used.is_hidden { conceal(it, None) } else { it })?;
+            sealed.0.insert(used.stand_in, (used.name, plan));
+=======
+        let mut sealed = SealedViews { plans: HashMap::new(), named: self.named };
+        for used in self.views {
+            let planned = sealed.plan_view(state, &used).await;
+            let plan = planned.map_err(|it| if used.is_hidden { conceal(it, None) } else { it })?;
+            sealed.plans.insert(used.stand_in, plan.into());
+>>>>>>> growth
         }
         Ok(sealed)
     }
@@ -53,32 +87,55 @@ impl UsedViews {
 
 impl SealedViews {
     /// [Plans](crate::plan) the query that the views were found in.
-    pub async fn plan(&self, state: &SessionState, mut query: Box<Query>) -> Result<LogicalPlan> {
-        if self.0.is_empty() {
+    pub async fn plan(&self, state: &SessionState, query: Box<Query>) -> Result<LogicalPlan> {
+        let has_all_columns = self.named.iter().all(|it| it.granted_columns.is_none());
+        if self.plans.is_empty() && has_all_columns {
             return crate::plan(state, as_statement(query)).await;
         }
-        let state = self.state_for(state, &mut query, &BTreeMap::new()).await.map_err(to_error)?;
-        unseal(crate::plan(&state, as_statement(query)).await?).map_err(to_error)
+        let state = self.state_for(state, &self.named, &BTreeMap::new()).await.map_err(to_error)?;
+        let plan = crate::plan(&state, as_statement(query)).await?;
+        if !has_all_columns {
+            columns::check_none_lost("", &plan)?;
+        }
+        unseal(plan).map_err(to_error)
     }
 
-    /// The columns of each table and view of `public` that `query` names.
-    pub async fn reads(
+    /// By its full name, the columns of each table and view that the statement's own query names.
+    pub async fn reads(&self, state: &SessionState) -> Result<BTreeMap<String, SchemaRef>> {
+        self.columns_of(state, &self.named).await
+    }
+
+    async fn columns_of(
         &self,
         state: &SessionState,
-        query: &mut Query,
+        named: &[Named],
     ) -> Result<BTreeMap<String, SchemaRef>> {
-        let named = self.named_in(state, query).await.map_err(to_error)?;
-        Ok(named.into_iter().map(|(_, name, source)| (name, source.schema())).collect())
+        let mut columns = BTreeMap::new();
+        for relation in named {
+            let source = self.source(state, relation).await.map_err(to_error)?;
+            columns.insert(relation.full_name.clone(), source.schema());
+        }
+        Ok(columns)
     }
 
+<<<<<<< main
     async fn plan_view(&self, state: &SessionState, used: &mut Use) -> Result<SealedView> {
         let Use { name, view, query, hides, .. } = used;
         let own = self.state_for(state, query, &view.reads).await.map_err(to_error)?;
+||||||| base
+    async fn plan_view(&self, state: &SessionState, used: &mut Use) -> Result<LogicalPlan> {
+        let Use { name, view, query, hides, .. } = used;
+        let own = self.state_for(state, query, &view.reads).await.map_err(to_error)?;
+=======
+    async fn plan_view(&self, state: &SessionState, used: &Use) -> Result<LogicalPlan> {
+        let Use { name, view, query, named, hides, .. } = used;
+        let own = self.state_for(state, named, &view.reads).await.map_err(to_error)?;
+>>>>>>> growth
         let planned = crate::plan(&own, as_statement(query.clone())).await;
         let plan = match planned {
             Ok(plan) => columns::check_none_lost(name, &plan).map(|()| plan)?,
             Err(error) => {
-                let now = self.reads(state, query).await?;
+                let now = self.columns_of(state, named).await?;
                 return Err(columns::first_lost(name, view, &now).unwrap_or(error));
             }
         };
@@ -126,6 +183,7 @@ impl SealedViews {
         Ok(follows)
     }
 
+<<<<<<< main
     /// Each table and view of `public` in `query`: where it is looked up, its name, and its rows.
     async fn named_in(
         &self,
@@ -143,17 +201,51 @@ impl SealedViews {
                 let place = TableReference::partial(SCHEMA, &*name);
                 let table = state.schema_for_ref(place.clone())?.table(&name).await?;
                 named.extend(table.map(|table| (place, name, Source::Table(table))));
-            }
-        }
-        Ok(named)
-    }
-
-    /// Has only the tables and views that `query` names, and those in `reads` with these columns.
-    async fn state_for(
+||||||| base
+    /// Each table and view of `public` in `query`: where it is looked up, its name, and its rows.
+    async fn named_in(
         &self,
         state: &SessionState,
         query: &mut Query,
+    ) -> Planned<Vec<(TableReference, String, Source)>> {
+        let mut named = Vec::new();
+        for relation in relations_in(query, &[]) {
+            if let Some(stand_in) = name_in(STAND_INS, &relation)
+                && let Some((name, plan)) = self.0.get(&stand_in)
+            {
+                let place = TableReference::partial(STAND_INS, stand_in);
+                named.push((place, name.clone(), Source::View(plan.clone().into())));
+            } else if let Some(name) = name_in(SCHEMA, &relation) {
+                let place = TableReference::partial(SCHEMA, &*name);
+                let table = state.schema_for_ref(place.clone())?.table(&name).await?;
+                named.extend(table.map(|table| (place, name, Source::Table(table))));
+=======
+    async fn source(&self, state: &SessionState, named: &Named) -> Planned<Source> {
+        let source = match &named.stand_in {
+            Some(stand_in) => self.plans.get(stand_in).cloned().map(Source::View),
+            None => {
+                let tables = state.schema_for_ref(TableReference::bare(&*named.full_name))?;
+                tables.table(&named.full_name).await?.map(Source::Table)
+>>>>>>> growth
+            }
+        };
+        source.map_or_else(|| internal_err!("a relation was resolved and not pinned"), Ok)
+    }
+
+    /// Has only the `named` tables and views, and those in `reads` with these columns.
+    async fn state_for(
+        &self,
+        state: &SessionState,
+<<<<<<< main
+        query: &mut Query,
         reads: &BTreeMap<String, Vec<(String, String)>>,
+||||||| base
+        query: &mut Query,
+        reads: &BTreeMap<String, Vec<String>>,
+=======
+        named: &[Named],
+        reads: &BTreeMap<String, Vec<ReadColumn>>,
+>>>>>>> growth
     ) -> Planned<SessionState> {
         let database = MemoryCatalogProvider::new();
         let Some(whole) = state.catalog_list().catalog(CATALOG) else {
@@ -163,16 +255,23 @@ impl SealedViews {
             whole.schema(&name).map(|it| database.register_schema(&name, it)).transpose()?;
         }
         let (tables, views) = (MemorySchemaProvider::new(), MemorySchemaProvider::new());
-        for (place, name, source) in self.named_in(state, query).await? {
-            let schema = if place.schema() == Some(SCHEMA) { &tables } else { &views };
+        for relation @ Named { full_name, stand_in, granted_columns } in named {
+            let (schema, place) = stand_in.as_ref().map_or((&tables, full_name), |it| (&views, it));
+            let source = self.source(state, relation).await?;
             let now = source.schema();
-            let then = reads.get(&name).map_or(now.clone(), |names| columns::as_then(&now, names));
+            let granted = granted_columns
+                .iter()
+                .fold(now.clone(), |all, it| columns::only_granted(&all, it, full_name));
+            let read = reads.get(full_name);
+            let then = read.into_iter().fold(granted, |now, read| columns::as_then(&now, read));
+            let read = read.cloned().unwrap_or_default();
+            let has_same_names = read.iter().all(|it| it.now.as_ref() == Some(&it.then));
             let table = match source {
-                Source::Table(table) if then == now => table,
-                source => Arc::new(StandIn { schema: then, source }),
+                Source::Table(table) if then == now && has_same_names => table,
+                source => Arc::new(StandIn { schema: then, source, read }),
             };
-            if !schema.table_exist(place.table()) {
-                schema.register_table(place.table().into(), table)?;
+            if !schema.table_exist(place) {
+                schema.register_table(place.clone(), table)?;
             }
         }
         database.register_schema(SCHEMA, Arc::new(tables))?;
@@ -201,7 +300,7 @@ fn stand_in(node: &LogicalPlan) -> Option<(&TableScan, StandIn)> {
 /// Puts in the place of each stand-in what it stands for.
 fn unseal(plan: LogicalPlan) -> Planned<LogicalPlan> {
     let mut replace = |node: LogicalPlan| {
-        let Some((scan, StandIn { source, .. })) = stand_in(&node) else {
+        let Some((scan, StandIn { source, read, .. })) = stand_in(&node) else {
             return Ok(Transformed::no(node));
         };
         let name = scan.table_name.clone();
@@ -213,7 +312,7 @@ fn unseal(plan: LogicalPlan) -> Planned<LogicalPlan> {
             Source::Table(table) => {
                 let (table, samples) = (provider_as_source(table), scan.filters.clone());
                 let whole = LogicalPlanBuilder::scan_with_filters(name, table, None, samples)?;
-                columns::select(whole.build()?, &scan.projected_schema)?
+                columns::select(whole.build()?, &scan.projected_schema, &read)?
             }
         };
         Ok(Transformed::yes(plan))
@@ -245,6 +344,7 @@ impl Source {
 struct StandIn {
     schema: SchemaRef,
     source: Source,
+    read: Vec<ReadColumn>,
 }
 
 #[async_trait]

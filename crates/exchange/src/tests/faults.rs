@@ -21,7 +21,7 @@ fn cluster(limit: Bytes) -> Cluster {
 }
 
 /// The manifest cannot tell how many rows this has.
-const MOST: Selection = Selection::Buckets(1..4096);
+const MOST: Selection = Selection::Buckets(BucketRange { prefixes: PREFIXES_A_BUCKET..PREFIXES });
 
 fn flip(bytes: &mut bytes::Bytes) {
     let mut changed = bytes.to_vec();
@@ -94,7 +94,7 @@ fn an_unfinished_output_cannot_be_read() {
     let mut cluster = Cluster::new(1, IN_MEMORY);
     let rows = shipments(0..10);
     let mut writer =
-        cluster.store(0).writer(QUERY, AttemptId(0), &hashed_by(0), &rows.schema()).unwrap();
+        cluster.store(0).writer(QUERY, AttemptId(0), &hashed_by(0), &rows.schema(), 1).unwrap();
     writer.push(&rows).unwrap();
     cluster.manifest.outputs.push(OutputLocation {
         attempt: AttemptId(0),
@@ -139,7 +139,7 @@ fn a_disk_that_cannot_be_written_is_the_workers_own_trouble() {
     std::fs::remove_dir(cluster.dir.path().join("0")).unwrap();
     let rows = shipments(0..10);
     let mut writer =
-        cluster.store(0).writer(QUERY, AttemptId(0), &hashed_by(0), &rows.schema()).unwrap();
+        cluster.store(0).writer(QUERY, AttemptId(0), &hashed_by(0), &rows.schema(), 1).unwrap();
     writer.push(&rows).unwrap();
     assert!(matches!(find(&writer.finish().unwrap_err()), Some(Failure::Worker(_))));
 }

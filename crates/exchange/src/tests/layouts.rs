@@ -29,7 +29,7 @@ fn a_range_of_buckets_has_exactly_the_rows_that_hash_there() {
         for range in [0..1, 1..700, 700..700, hot..hot + 1, hot + 1..4096, 4095..4096] {
             let expected: Vec<_> =
                 (0..400_000).filter(|&id| range.contains(&buckets[id as usize])).collect();
-            assert!(sorted(cluster.read(0, Selection::Buckets(range)).unwrap()) == expected);
+            assert!(sorted(cluster.read(0, Selection::Buckets(range.into())).unwrap()) == expected);
         }
     }
 }
@@ -37,7 +37,7 @@ fn a_range_of_buckets_has_exactly_the_rows_that_hash_there() {
 #[test]
 fn shares_divide_a_hot_bucket_alike_however_it_was_written() {
     let hot = buckets(shipments(0..1).column(1))[0];
-    let share = |shares| Selection::Shares { buckets: hot..hot + 1, shares, of: 4 };
+    let share = |shares| Selection::Shares { buckets: (hot..hot + 1).into(), shares, of: 4 };
     let (mut first, mut again) = (Cluster::new(1, IN_MEMORY), Cluster::new(2, ON_DISK));
     first.write(0, &hashed_by(1), &shipments(0..100_000));
     again.write(1, &hashed_by(1), &shipments((0..100_000).rev()));
@@ -51,7 +51,9 @@ fn shares_divide_a_hot_bucket_alike_however_it_was_written() {
         assert!(sorted(recomputed.iter().flat_map(ids).collect()) == rows);
         union.extend(rows);
     }
-    assert!(sorted(union) == sorted(first.read(0, Selection::Buckets(hot..hot + 1)).unwrap()));
+    assert!(
+        sorted(union) == sorted(first.read(0, Selection::Buckets((hot..hot + 1).into())).unwrap())
+    );
 }
 
 fn sorted_by(column: u32, descending: bool) -> Layout {
@@ -135,14 +137,17 @@ fn rows_without_columns_are_counted() {
             let batches = cluster.read_as(0, selection, Arc::new(Schema::empty())).unwrap();
             batches.iter().map(RecordBatch::num_rows).sum()
         };
-        assert_eq!(count(Selection::Buckets(0..9)) + count(Selection::Buckets(9..4096)), 50_010);
+        assert_eq!(
+            count(Selection::Buckets((0..9).into())) + count(Selection::Buckets((9..4096).into())),
+            50_010
+        );
         let share = |shares| count(Selection::Shares { buckets: ALL_BUCKETS, shares, of: 2 });
         assert_eq!(share(0..1) + share(1..2), 50_010);
     }
 }
 
 /// An id, and a column of each type that is stored or measured in a way of its own.
-fn awkward_types(rows: i64) -> RecordBatch {
+pub(super) fn awkward_types(rows: i64) -> RecordBatch {
     let base = shipments(0..rows);
     let notes = base.column(2).as_string_view();
     let mut lists = ListBuilder::new(StringViewBuilder::new());
@@ -184,7 +189,7 @@ fn every_type_comes_back_as_it_went_in() {
 }
 
 /// An id, and a column of each kind that is packed or narrowly is not.
-fn packable_types(rows: i64) -> RecordBatch {
+pub(super) fn packable_types(rows: i64) -> RecordBatch {
     let ids = || (0..rows).map(|id| (id % 7 != 3).then_some(id));
     let micros = ids().map(|id| Some((1_700_000_000 + id? % 999) * 1_000_000));
     let words = ids().map(|id| Some(["", "rail", "Łódź by night"][id? as usize % 3]));
@@ -215,8 +220,9 @@ fn packed_rows_come_back_as_they_were_and_take_a_fraction_of_the_bytes() {
         let sent: usize = store.reply(whole).map(|frame| frame.stored_bytes()).sum();
         assert!((sent as u64) < output.size.bytes.0 / 6, "{sent} of {}", output.size.bytes);
         for on in 0..2 {
-            let read = [0..1, 1..40, 40..4096]
-                .map(|it| cluster.read_as(on, Selection::Buckets(it), rows.schema()).unwrap());
+            let read = [0..1, 1..40, 40..4096].map(|it| {
+                cluster.read_as(on, Selection::Buckets(it.into()), rows.schema()).unwrap()
+            });
             let read = concat_batches(&rows.schema(), read.iter().flatten()).unwrap();
             let order = arrow::compute::sort_to_indices(read.column(0), None, None).unwrap();
             assert!(arrow::compute::take_record_batch(&read, &order).unwrap() == rows);

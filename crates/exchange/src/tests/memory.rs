@@ -19,7 +19,7 @@ fn assert_nothing_left(cluster: &Cluster) {
 fn half_done(cluster: &Cluster) -> OutputWriter {
     let rows = shipments(0..600_000);
     let mut writer =
-        cluster.store(0).writer(QUERY, AttemptId(0), &hashed_by(0), &rows.schema()).unwrap();
+        cluster.store(0).writer(QUERY, AttemptId(0), &hashed_by(0), &rows.schema(), 1).unwrap();
     writer.push(&rows).unwrap();
     assert!(cluster.store(0).memory_bytes() > Bytes(0) && !cluster.files(0).is_empty());
     writer
@@ -27,14 +27,14 @@ fn half_done(cluster: &Cluster) -> OutputWriter {
 
 #[test]
 fn a_writer_that_is_dropped_leaves_nothing() {
-    let cluster = Cluster::new(1, Bytes::mib(10));
+    let cluster = Cluster::with_pool(1, Bytes::mib(10), Bytes::mib(30));
     drop(half_done(&cluster));
     assert_nothing_left(&cluster);
 }
 
 #[test]
 fn a_writer_that_finishes_after_its_discard_leaves_nothing() {
-    let cluster = Cluster::new(1, Bytes::mib(10));
+    let cluster = Cluster::with_pool(1, Bytes::mib(10), Bytes::mib(30));
     let mut writer = half_done(&cluster);
     cluster.store(0).discard_attempt(QUERY, AttemptId(0));
     assert_eq!(find(&writer.push(&shipments(0..1)).unwrap_err()), Some(Failure::Cancelled));
@@ -107,7 +107,7 @@ fn a_few_rows_do_not_drag_along_the_buffers_that_they_came_from() {
     assert!(cluster.store(1).inline_result(QUERY, AttemptId(0), &output).unwrap().len() < 2048);
 
     cluster.write(0, &hashed_by(0), &shipments(0..200_000));
-    let read = cluster.read_as(0, Selection::Buckets(0..1), few.schema()).unwrap();
+    let read = cluster.read_as(0, Selection::Buckets((0..1).into()), few.schema()).unwrap();
     assert!(read[0].get_array_memory_size() < 8 << 10);
 }
 

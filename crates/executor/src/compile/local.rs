@@ -60,6 +60,7 @@ pub async fn run_locally(
     state.config_mut().options_mut().execution.target_partitions = 1;
     let state = SessionStateBuilder::from(state).with_physical_optimizer_rules(Vec::new()).build();
     let plan = plan.transform_up(|node| Ok(rounds::without_idle_sort(node)))?.data;
+    let plan = plan.transform_up(pivotwell_dialect::rank_matches)?.data;
     let plan = defer_errors(plan, true)?.transform_up(with_plain_operands)?.data;
     let plan = without_unread_lists(plan.transform_up(with_series_cut)?.data)?;
     let plan = plan.transform_up(rounds::with_rows_counted)?.data;

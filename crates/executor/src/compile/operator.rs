@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::compute::SortOptions;
-use datafusion::common::{Result, ScalarValue};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{SortOptions, filter_record_batch};
+use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
@@ -14,8 +15,9 @@ use futures::StreamExt;
 use itertools::Itertools;
 use pivotwell_operators::sort::sorted;
 use pivotwell_operators::top_n::TopNFilter;
-use pivotwell_protocol::{ColumnId, Operator, SortKey, TopN, Value};
+use pivotwell_protocol::{ColumnId, HotKeyFilter, Operator, SortKey, TopN, Value};
 use pivotwell_runtime::exec::Exec;
+use pivotwell_runtime::hash::hash_rows;
 
 use super::project::ProjectExec;
 use super::stream::StreamExec;
@@ -45,6 +47,8 @@ pub(super) fn apply(
             let input = spec.top_n.iter().try_fold(input, |input, it| top_n(it, input))?;
             window::window(program, spec, input, thrift)
         }
+        Operator::Divert(_) => internal_err!("only a task can divert rows"),
+        Operator::HotKeyFilter(filter) => hot_key_filter(filter, input),
         Operator::TopN(spec) => top_n(spec, input),
         Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows, thrift),
         Operator::Limit { skip, fetch } => Ok(limit(*skip, *fetch, input)),
@@ -54,7 +58,11 @@ pub(super) fn apply(
     }
 }
 
-fn project(program: &Program, columns: &[(ColumnId, Value)], input: Plan) -> Result<Plan> {
+pub(super) fn project(
+    program: &Program,
+    columns: &[(ColumnId, Value)],
+    input: Plan,
+) -> Result<Plan> {
     let schema = input.schema();
     let values = columns.iter().map(|&(id, value)| match value {
         Value::Column(source) => column(&schema, source),
@@ -66,7 +74,7 @@ fn project(program: &Program, columns: &[(ColumnId, Value)], input: Plan) -> Res
     Ok(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?.into_plan())
 }
 
-fn sort(
+pub(super) fn sort(
     keys: &[SortKey],
     fetch: Option<u64>,
     input: Plan,
@@ -113,6 +121,22 @@ fn top_n(list: &TopN, input: Plan) -> Result<Plan> {
             Some(mut own) => input.map(move |batch| own.sift(batch?)).boxed(),
             None => input.boxed(),
         }
+    });
+    Ok(exec.into_plan())
+}
+
+fn hot_key_filter(filter: &HotKeyFilter, input: Plan) -> Result<Plan> {
+    let (schema, filter) = (input.schema(), Arc::new(filter.clone()));
+    let keys: Vec<_> = filter.columns.iter().map(|&id| position(&schema, id)).try_collect()?;
+    let exec = StreamExec::new("HotKeyFilterExec", input, move |input, _| {
+        let (filter, keys, mut hashes) = (filter.clone(), keys.clone(), Vec::new());
+        let kept = input.map(move |batch| {
+            let batch = batch?;
+            hash_rows(batch.project(&keys)?.columns(), batch.num_rows(), &mut hashes)?;
+            let is_kept = BooleanBuffer::collect_bool(hashes.len(), |at| filter.keeps(hashes[at]));
+            Ok(filter_record_batch(&batch, &is_kept.into())?)
+        });
+        kept.boxed()
     });
     Ok(exec.into_plan())
 }

@@ -15,8 +15,16 @@ use parking_lot::Mutex;
 use pivotwell_exchange::{OutputStore, OutputWriter};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_protocol::{
+<<<<<<< main
     AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Marks, Output,
     QueryId, Rows, Sink, StepPositions, Task,
+||||||| base
+    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, Layout, Marks, Output, QueryId,
+    Rows, Sink, StepPositions, Task,
+=======
+    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, Layout, Output, QueryId, Rows,
+    Sink, StepPositions, Task,
+>>>>>>> growth
 };
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::meter::Meter;
@@ -136,29 +144,37 @@ fn run_twice() -> datafusion::error::DataFusionError {
 pub(super) struct Outputs {
     query: QueryId,
     attempt: AttemptId,
+    readers: u32,
     store: OutputStore,
     marks: Vec<Writer>,
 }
 
 impl Outputs {
     pub fn new(task: &Task, store: &OutputStore) -> Self {
-        Self { query: task.query, attempt: task.attempt, store: store.clone(), marks: Vec::new() }
+        Self {
+            query: task.query,
+            attempt: task.attempt,
+            readers: task.readers,
+            store: store.clone(),
+            marks: Vec::new(),
+        }
     }
 
-    pub fn marks(&mut self, marks: &Marks, schema: &Schema) -> Result<MarkSink> {
-        let sink = Sink {
-            exchange: marks.exchange,
-            columns: marks.columns.clone(),
-            layout: Layout::Hashed(marks.columns.clone()),
-            sketch: Vec::new(),
-        };
-        let writer = self.writer(&sink, schema)?;
+    /// For marks or diverted rows. Calls must come in the order of the fragment's steps.
+    pub fn side_output(&mut self, sink: &Sink, schema: &Schema) -> Result<MarkSink> {
+        let writer = self.writer(sink, schema)?;
         self.marks.push(writer.clone());
         Ok(Arc::new(move |batch| future::ready(push(&writer, &batch)).boxed()))
     }
 
     fn writer(&self, sink: &Sink, input: &Schema) -> Result<Writer> {
-        Ok(Arc::new(Mutex::new(Some(self.store.writer(self.query, self.attempt, sink, input)?))))
+        Ok(Arc::new(Mutex::new(Some(self.store.writer(
+            self.query,
+            self.attempt,
+            sink,
+            input,
+            self.readers,
+        )?))))
     }
 }
 
@@ -204,7 +220,7 @@ impl SinkExec {
         }
         drop(batches);
 
-        let Outputs { query, attempt, store, marks } = &*self.outputs;
+        let Outputs { query, attempt, store, marks, .. } = &*self.outputs;
         let hot_keys = self.rows.lock().as_mut().map(OutputWriter::take_hot_keys);
         let named = hot_keys.into_iter().flatten().map(|(key, rows)| (name_key(&key), rows));
         let _ = self.progress.hot_keys.set(named.collect());

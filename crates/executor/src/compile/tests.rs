@@ -208,7 +208,7 @@ async fn windows_sort_for_themselves() {
         Expr::from(WindowFunction::new(sum_udaf(), vec![value()])).partition_by(vec![key()]);
     let mut window = |call: Expr, data_type| {
         let calls = vec![(fixture.column(&data_type), fixture.expr(call))];
-        Operator::Window(Window { partition: vec![KEY], calls, top_n: None })
+        Operator::Window(Window { partition: vec![KEY], calls, top_n: None, division: None })
     };
     let total = window(total.build().unwrap(), DataType::Int64);
     let ranked = window(ranked.build().unwrap(), DataType::Int64);

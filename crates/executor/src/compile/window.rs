@@ -8,6 +8,7 @@
 mod frames;
 mod giant;
 mod places;
+mod ranges;
 mod ranks;
 mod spilled_rows;
 
@@ -41,6 +42,11 @@ use pivotwell_visit::TreeNode;
 use self::frames::Column;
 pub(super) use self::frames::Partition;
 use self::places::has_range_offset;
+<<<<<<< main
+||||||| base
+=======
+pub(super) use self::ranges::{in_ranges, is_divided};
+>>>>>>> growth
 use self::spilled_rows::SpilledPartition;
 pub(super) use self::spilled_rows::SpilledRows;
 use super::operator::in_order;
@@ -53,6 +59,7 @@ use crate::program::{Program, bind, bind_window};
 const RESULT_BYTES_A_ROW: usize = 128;
 /// The bounded operator holds all the rows that an offset reaches over, and copies them for each batch.
 const NEAR_ROWS: u64 = 16_384;
+const SHORT_PARTITION: usize = 64;
 
 pub(super) fn window(
     program: &Program,
@@ -72,6 +79,15 @@ pub(super) fn append_calls(
     input: Plan,
     thrift: Thrift,
 ) -> Result<Plan> {
+    append_calls_after(calls, input, |order, input| in_order(order, input, thrift))
+}
+
+/// As [`append_calls`], with a `sort` of the caller's.
+fn append_calls_after(
+    calls: &[(ColumnId, &Expr)],
+    input: Plan,
+    sort: impl FnOnce(LexOrdering, Plan) -> Result<Plan>,
+) -> Result<Plan> {
     let written = input.schema();
     // This also hides what DataFusion knows of constants below, for which it would drop keys.
     let input = ProjectExec::rename(input, without_views(&written))?.into_plan();
@@ -85,7 +101,7 @@ pub(super) fn append_calls(
     // A key that both partitions and orders is constant in a partition, so its direction is moot.
     let partition = longest.partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
     let input = match LexOrdering::new(partition.chain(longest.order_by().iter().cloned())) {
-        Some(order) => in_order(order, input, thrift)?,
+        Some(order) => sort(order, input)?,
         None => input,
     };
     match ranks::wanted(&calls) {
@@ -230,6 +246,7 @@ impl Call {
         let counts_few = || self.integer(1).is_ok_and(|it| it.unsigned_abs() < NEAR_ROWS);
         let near = match &*self.function {
             "lag" | "lead" => !self.searches() && counts_few(),
+            _ if self.skips_nulls => false,
             "nth_value" if !counts_few() => false,
             _ if self.reads_frame() => {
                 frame.units == WindowFrameUnits::Rows
@@ -246,7 +263,9 @@ impl Call {
     /// has no frames that end before they start.
     fn evaluate(&self, partition: &RecordBatch, memory: &MemoryReservation) -> Result<ArrayRef> {
         let frame = self.expr.get_window_frame();
-        let is_ours = has_range_offset(frame) || !is_window_frame_bound_valid(frame);
+        // DataFusion looks through the whole frame for each row's value that is not NULL.
+        let skips_many = self.skips_nulls && partition.num_rows() > SHORT_PARTITION;
+        let is_ours = skips_many || has_range_offset(frame) || !is_window_frame_bound_valid(frame);
         if !(is_ours && self.reads_frame() || self.searches()) {
             return self.expr.evaluate(partition);
         }
@@ -300,6 +319,7 @@ impl Call {
 }
 
 /// Finds where keys change in a sequence of batches.
+#[derive(Clone)]
 struct Boundaries {
     keys: Vec<Arc<dyn PhysicalExpr>>,
     last: Option<Vec<ArrayRef>>,

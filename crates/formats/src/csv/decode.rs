@@ -2,14 +2,40 @@
 
 use std::sync::Arc;
 
+<<<<<<< main
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use memchr::{memchr, memchr2};
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState, causes};
+||||||| base
+use arrow::array::{ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use memchr::{memchr, memchr2};
+use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
+=======
+use arrow::array::{
+    Array, ArrayRef, Date32Array, RecordBatch, StringViewArray, StringViewBuilder,
+    TimestampMicrosecondArray,
+};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
+use memchr::{memchr, memchr2, memchr3};
+use pivotwell_calendar::{Written, Zone, read_timestamp};
+use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
+>>>>>>> growth
 
+<<<<<<< main
 use super::folders::check_against_folder;
 use super::infer::{Candidates, keeps};
 use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
+||||||| base
+use super::infer::keeps;
+use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
+=======
+use super::infer::keeps;
+use super::{
+    OtherDelimiters, Record, bad_line, closing_quote, first_record, is_escape, text_format,
+};
+>>>>>>> growth
 use crate::scan::{Cast, Rules};
 use pivotwell_runtime::batch::{batch_of, is_json};
 
@@ -20,6 +46,7 @@ const MOST_FIELDS: usize = i16::MAX as usize;
 pub struct Decoder {
     csv: Csv,
     cast: Cast,
+    zone: Zone,
     output: SchemaRef,
     /// Those of the output, in the types that their values must fit.
     columns: SchemaRef,
@@ -52,6 +79,7 @@ impl Decoder {
         let places = in_records.map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
         let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
+<<<<<<< main
         Ok(Self {
             csv,
             cast,
@@ -74,6 +102,25 @@ impl Decoder {
     pub fn using(mut self, used: impl Fn(&usize) -> bool) -> Self {
         self.are_used = (0..self.rules.len()).map(|at| used(&at)).collect();
         self
+||||||| base
+        Ok(Self { csv, cast, output, rules, positions, places, absent, texts, lines, unquoted })
+=======
+        let mut zone = Zone::named(&csv.time_zone).unwrap_or_default();
+        zone.day_first = csv.day_first;
+        Ok(Self {
+            csv,
+            cast,
+            zone,
+            output,
+            rules,
+            positions,
+            places,
+            absent,
+            texts,
+            lines,
+            unquoted,
+        })
+>>>>>>> growth
     }
 
     /// The records that follow are of a file with this header. A part that begins with it need not say.
@@ -99,8 +146,12 @@ impl Decoder {
 
     /// The header is no row, and nor is a blank line unless it can be a lone NULL.
     pub fn push(&mut self, record: &Record, file: &File) -> Result<()> {
-        if self.csv.header && record.position == 0 {
-            return self.begin(&names_in(record, &self.csv, file)?, file);
+        if self.csv.header && record.line == 1 {
+            let header = names_in(record, &self.csv, file)?;
+            if self.csv.header_must_match {
+                check_header(&header, &self.output, file)?;
+            }
+            return self.begin(&header, file);
         }
         check_bytes(record, &self.csv, file)?;
         let Self { csv, output, rules, places, absent, texts, unquoted, .. } = self;
@@ -120,9 +171,25 @@ impl Decoder {
                     true => text == csv.null.as_bytes(),
                     false => csv.quotes_whole_fields && !keeps_spaces && is_blank(text, csv),
                 };
+<<<<<<< main
                 let value = value.filter(|text| !is_null(text));
                 let is_verbatim = keeps_spaces || is_json(output.field(place).data_type());
                 let value = value.map(|it| if is_verbatim { it } else { it.trim_ascii() });
+||||||| base
+                let value = value.filter(|text| !is_null(text));
+                let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
+=======
+                let value = match value {
+                    None => rules[place].forces_not_null.then_some(csv.null.as_bytes()),
+                    some => some.filter(|text| !is_null(text)),
+                };
+                // An escape can spell a NUL.
+                is_text &= !csv.is_text_format || value.is_none_or(|it| !it.contains(&0));
+                // A `json` is a struct of one text.
+                let keeps_spaces = keeps_spaces
+                    || matches!(output.field(place).data_type(), DataType::Struct(it) if it.len() == 1);
+                let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
+>>>>>>> growth
                 let value = value.map(str::from_utf8).transpose();
                 is_text &= value.is_ok();
                 texts[place].append_option(value.unwrap_or_default());
@@ -142,6 +209,9 @@ impl Decoder {
                 miscount().with_hint(format!("Its fields fit the option DELIMITER {other}."))
             );
         }
+        if has_stray_quote && self.csv.is_text_format {
+            return Err(refusal("\\. may stand only alone, on the last line"));
+        }
         if has_stray_quote && self.csv.quotes_whole_fields {
             return Err(refusal("a quote stands in the middle of a field").with_hint(
                 "If the file escapes quotes as Spark does, add OPTIONS ('escape' '\\'). \
@@ -150,7 +220,7 @@ impl Decoder {
         }
         match (fields == wanted, is_text) {
             (false, _) => Err(miscount()),
-            (_, false) => Err(refusal("the text is not UTF-8")),
+            (_, false) => Err(unreadable(record, &self.csv, file)),
             _ => Ok(()),
         }
     }
@@ -173,8 +243,41 @@ impl Decoder {
                     "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
                 ));
             }
+<<<<<<< main
             convert(texts, column, *rules, self.cast, is_load, file, &lines)
+||||||| base
+            convert(&texts, column, self.cast).map_err(|cause| {
+                let fails = |row: &usize| convert(&texts.slice(*row, 1), column, self.cast).is_err();
+                let row = (0..lines.len()).find(fails);
+                row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
+            })
+=======
+            convert(&texts, column, self.cast, &self.zone).map_err(|cause| {
+                let fails = |row: &usize| convert(&texts.slice(*row, 1), column, self.cast, &self.zone).is_err();
+                let row = (0..lines.len()).find(fails);
+                row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
+            })
+>>>>>>> growth
         });
+<<<<<<< main
+||||||| base
+        let columns: Vec<_> = columns.collect::<Result<_>>()?;
+        let columns = columns.into_iter().zip(&self.rules).zip(self.output.fields());
+        let columns =
+            columns.map(|((it, rules), column)| rules.apply(it, column.name(), &file.location));
+=======
+        let columns: Vec<_> = columns.collect::<Result<_>>()?;
+        let columns = columns.into_iter().zip(&self.rules).zip(self.output.fields());
+        let columns = columns.map(|((values, rules), column)| {
+            rules.apply(values.clone(), column.name(), &file.location).map_err(|of_all| {
+                let of_row = |(row, line)| {
+                    let place = format!("line {line} of {}", file.location);
+                    rules.apply(values.slice(row, 1), column.name(), &place).err()
+                };
+                lines.iter().enumerate().find_map(of_row).unwrap_or(of_all)
+            })
+        });
+>>>>>>> growth
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
@@ -233,25 +336,42 @@ fn with_unnamed_numbered(mut names: Vec<String>) -> Vec<String> {
     names
 }
 
-/// As in PostgreSQL, no text has a NUL. A carriage return outside quotes may have been meant to end
-/// a row.
-fn check_bytes(record: &Record, csv: &Csv, file: &File) -> Result<()> {
-    let (mut rest, refuse) =
-        (record.text, |state, what| Err(bad_line(state, file, record.line, what)));
-    if memchr2(b'\r', 0, rest).is_none() {
-        return Ok(());
-    } else if memchr(0, rest).is_some() {
-        return refuse(SqlState::BAD_COPY_FILE_FORMAT, "the text has a NUL byte, or is not UTF-8");
-    }
-    while let Some(at) = memchr2(b'\r', csv.quote, rest) {
-        if rest[at] == b'\r' {
-            let what = "lines must end in a line feed, and not in a carriage return alone";
-            return refuse(SqlState::BAD_COPY_FILE_FORMAT, what);
+/// `HEADER MATCH`. Names are compared without their case, and without spaces around them.
+fn check_header(header: &[String], columns: &Schema, file: &File) -> Result<()> {
+    let names = || columns.fields().iter().map(|it| it.name());
+    let differs =
+        |(own, name): &(&String, &String)| own.trim().to_lowercase() != name.trim().to_lowercase();
+    let what = match header.iter().zip(names()).find(differs) {
+        _ if header.len() != names().len() => {
+            format!("the header has {} names, expected {}", header.len(), names().len())
         }
-        rest = &rest[at + 1..];
-        rest = closing_quote(rest, csv).map_or(&[], |length| &rest[length + 1..]);
+        Some((own, name)) => format!("the header has \"{own}\" where \"{name}\" is expected"),
+        None => return Ok(()),
+    };
+    Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, 1, &what)
+        .with_hint("List the columns in the file's order, as in COPY t (b, a) FROM."))
+}
+
+/// As in PostgreSQL, no text has a NUL. A line end of the other kind may have been meant to end a row.
+fn check_bytes(record: &Record, csv: &Csv, file: &File) -> Result<()> {
+    if memchr3(b'\r', b'\n', 0, record.text).is_none() {
+        return Ok(());
     }
-    Ok(())
+    let refusal = |what| bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, what);
+    if memchr(0, record.text).is_some() {
+        return Err(refusal("the text has a NUL byte, or is not UTF-8")
+            .with_hint("If it was saved as Unicode text, add the option ENCODING 'UTF16'."));
+    }
+    match b"\r\n".iter().any(|end| first_record(record.text, *end, csv).is_some()) {
+        true => Err(refusal("some lines end in a line feed, and some in a carriage return alone")),
+        false => Ok(()),
+    }
+}
+
+fn unreadable(record: &Record, csv: &Csv, file: &File) -> Error {
+    let own = if csv.encoding.is_empty() { "UTF-8" } else { &csv.encoding };
+    bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, &format!("the text is not {own}"))
+        .with_hint("Name the file's encoding, as with the option ENCODING 'WIN1252'.")
 }
 
 /// For each field of a file with this `header`, its position among the table's `names` if it has one.
@@ -290,13 +410,17 @@ pub fn places_in(
 
 /// Shows `visit` the value of each field of a whole `record`. `unquoted` is room to work in.
 ///
-/// Returns whether any field is quoted only in part, apart from spaces around it.
+/// Returns whether any field is quoted only in part, apart from spaces around it. In the text format, it
+/// returns whether any has the end marker.
 pub fn for_each_field(
     mut record: &[u8],
     csv: &Csv,
     unquoted: &mut Vec<u8>,
     mut visit: impl FnMut(Option<&[u8]>),
 ) -> bool {
+    if csv.is_text_format {
+        return text_format::for_each_field(record, csv, unquoted, visit);
+    }
     let mut has_stray_quote = false;
     loop {
         let mut was_quoted = false;
@@ -336,6 +460,7 @@ fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
     into.extend_from_slice(quoted);
 }
 
+<<<<<<< main
 /// Casts the `texts` and applies the `rules`. If that fails, it goes row by row to name the line.
 fn convert(
     texts: StringViewArray,
@@ -366,6 +491,31 @@ fn convert(
     let all = read(texts.clone()).map_err(Error::internal);
     all.and_then(|values| rules.apply(values, column.name(), &file.location))
         .map_err(|cause| lines.iter().enumerate().find_map(error_in).unwrap_or(cause))
+||||||| base
+fn convert(texts: &StringViewArray, column: &Field, cast: Cast) -> Result<ArrayRef> {
+    cast(&(Arc::new(texts.clone()) as ArrayRef), column.data_type()).map_err(Error::internal)
+=======
+/// Dates and timestamps are read here, since `cast` knows no session.
+fn convert(texts: &StringViewArray, column: &Field, cast: Cast, zone: &Zone) -> Result<ArrayRef> {
+    fn read<T, A: FromIterator<Option<T>>>(
+        texts: &StringViewArray,
+        zone: &Zone,
+        take: impl Fn(Written) -> Result<T>,
+    ) -> Result<A> {
+        let one = |text| take(read_timestamp(text, "timestamp", zone.day_first)?);
+        texts.iter().map(|text| text.map(one).transpose()).collect()
+    }
+    Ok(match column.data_type() {
+        DataType::Date32 => Arc::new(read::<_, Date32Array>(texts, zone, |it| it.date())?),
+        DataType::Timestamp(TimeUnit::Microsecond, shown_in) => {
+            let micros =
+                |it: Written| if shown_in.is_some() { it.instant(zone) } else { it.clock() };
+            let times: TimestampMicrosecondArray = read(texts, zone, micros)?;
+            Arc::new(times.with_timezone_opt(shown_in.clone()))
+        }
+        other => cast(&(Arc::new(texts.clone()) as ArrayRef), other).map_err(Error::internal)?,
+    })
+>>>>>>> growth
 }
 
 fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {
@@ -378,6 +528,21 @@ fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {
             "If a quoted empty field means NULL, add the option FORCE_NULL (\"{}\").",
             column.name()
         )),
+        _ if column.data_type().is_temporal()
+            && read_timestamp(text, "", true).is_ok()
+            && read_timestamp(text, "", false).is_err() =>
+        {
+            error.with_hint("If the day comes first, run SET DateStyle = 'ISO, DMY' before a COPY.")
+        }
+        _ if column.data_type().is_numeric()
+            && text.contains(',')
+            && text.replace(['.', ',', ' '], "").parse::<i128>().is_ok() =>
+        {
+            error.with_hint(
+                "A number has a decimal point, and no comma. Save the file so, or load the column as \
+                 text and convert it with replace or to_number.",
+            )
+        }
         1 => error.with_hint("If the first line names the columns, add the option HEADER."),
         _ => error,
     }

@@ -36,16 +36,17 @@ const WINDOWS_IN_POOL: usize = 32;
 /// One row group alone may take more than a window.
 const LARGEST_GROUPS_IN_POOL: usize = 8;
 
+type Pruned = (OpenFile, Vec<Wanted>);
 type Pending<T> = MaybeDone<BoxFuture<'static, T>>;
 
 pub(super) struct Ahead {
     files: Arc<Files>,
     stored: Arc<Stored>,
-    pruner: Pruner,
+    pruner: Arc<Pruner>,
     /// The fields that are decoded.
     used: Vec<usize>,
     pieces: VecDeque<FileRows>,
-    opening: VecDeque<(Range<u64>, Pending<Result<OpenFile>>)>,
+    opening: VecDeque<Pending<Result<Pruned>>>,
     groups: VecDeque<Group>,
     last_was_near: bool,
     keeps: bool,
@@ -78,13 +79,14 @@ impl Ahead {
         used: Vec<usize>,
         reservation: MemoryReservation,
         pool_bytes: usize,
+        is_by_keys: bool,
     ) -> Self {
         let (opening, groups, last_was_near, given_bytes) = Default::default();
         Self {
-            keeps: kept::is_worth_keeping(pieces.iter()),
+            keeps: kept::is_worth_keeping(pieces.iter(), is_by_keys),
             files,
             stored,
-            pruner,
+            pruner: Arc::new(pruner),
             used,
             pieces,
             opening,
@@ -138,18 +140,23 @@ impl Ahead {
             if self.opening.len() + self.groups.len() >= most {
                 break;
             }
-            let Some(FileRows { file, rows }) = self.pieces.pop_front() else { break };
+            let Some(piece) = self.pieces.pop_front() else { break };
             let (handle, files, stored) =
-                (self.files.handle(&file)?, self.files.clone(), self.stored.clone());
+                (self.files.handle(&piece.file)?, self.files.clone(), self.stored.clone());
             self.last_was_near = handle.ranges().is_near();
-            let open = async move { files.open(handle, &stored).await };
-            self.opening.push_back((rows, maybe_done(open.boxed())));
+            let pruner = self.pruner.clone();
+            let open = async move {
+                let file = files.open(handle, &stored).await?;
+                let wanted = pruner.look_up(&file, pruner.wanted(&file, &piece)?).await?;
+                Ok((file, wanted))
+            };
+            self.opening.push_back(maybe_done(open.boxed()));
         }
-        self.opening.iter_mut().for_each(|(_, open)| _ = open.poll_unpin(cx));
-        while let Some((rows, open)) = self.opening.front_mut()
-            && let Some(file) = take(open).transpose()?
+        self.opening.iter_mut().for_each(|open| _ = open.poll_unpin(cx));
+        while let Some(open) = self.opening.front_mut()
+            && let Some((file, groups)) = take(open).transpose()?
         {
-            for wanted in self.pruner.wanted(&file, rows.clone())? {
+            for wanted in groups {
                 let needed = requests::needed(&file, &wanted, &self.used);
                 let looks = self.keeps && !file.handle.has_any();
                 let kept = looks.then(|| self.files.kept.get(file.handle.file(), &needed));

@@ -12,9 +12,11 @@ use arrow::compute::kernels::cmp;
 use arrow::compute::{cast, or, take};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use arrow::error::ArrowError;
+use datafusion::common::ScalarValue;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 
 use super::files::OpenFile;
+use super::integer_range::IntegerRange;
 use super::stored_form::{codes, expand};
 
 pub(super) struct Claims {
@@ -78,6 +80,11 @@ impl Claims {
 }
 
 fn outside(values: &ArrayRef, bounds: &[ArrayRef; 2]) -> Result<BooleanArray, ArrowError> {
+    let [least, most] = bounds.each_ref().map(|it| ScalarValue::try_from_array(it, 0).ok());
+    let range = least.zip(most).and_then(|(least, most)| IntegerRange::between(&least, &most));
+    if let Some(inside) = range.and_then(|range| range.test(values)) {
+        return Ok(BooleanArray::new(!&inside, values.nulls().cloned()));
+    }
     let values = expand(values, bounds[0].data_type())?;
     match values.data_type() {
         DataType::Float16 => {

@@ -1,14 +1,11 @@
 //! Decodes a file's columns into the types of the table's fields, or into their
 //! [stored form](super::stored_form).
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection, RowSelector};
-use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use pivotwell_protocol::Error;
 
 use super::binding::{self, Stored};
@@ -16,33 +13,47 @@ use super::claims::Claims;
 use super::conform::conform;
 use super::files::{OpenFile, fail};
 use super::flat::FlatColumn;
-use super::splitter::SplitRowGroup;
+use super::library_column::LibraryColumn;
+use super::prune::Wanted;
+use super::row_list::{RowList, UnreadRows};
 use super::stored_form::expand;
+<<<<<<< main
 use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
 use crate::pandas::{RangeIndex, check_is_no_period};
+||||||| base
+use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
+=======
+use super::{Shape, infinity, julian, positions};
+>>>>>>> growth
 use pivotwell_runtime::batch::change_deeply;
 
-/// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
-/// full, so two of these over the same rows stay in step.
+/// The scan's fields in one row group. Each is opened when it is first read, and is then read for
+/// rows of its own, which must come after those that it was read for before.
 pub(super) struct Columns {
-    fields: Vec<(usize, Origin)>,
-    /// For each of `fields`.
-    claims: Vec<Option<Claims>>,
-    /// The library's, for the columns that are not flat.
-    reader: Option<ParquetRecordBatchReader>,
-    unread: VecDeque<RowSelector>,
-    pub remaining: usize,
+    row_group: usize,
+    position: u64,
+    /// All rows that may be asked for.
+    wanted: UnreadRows,
+    /// By field.
+    open: Vec<Option<(Decoder, Option<Claims>)>>,
 }
 
+<<<<<<< main
 enum Origin {
     Constant,
     Index(RangeIndex),
+||||||| base
+enum Origin {
+    Constant,
+=======
+enum Decoder {
+>>>>>>> growth
     Flat(Box<FlatColumn>),
-    /// Its position in what the library's reader yields.
-    Library(usize),
+    Library(Box<LibraryColumn>),
 }
 
 impl Columns {
+<<<<<<< main
     pub fn new(
         file: &OpenFile,
         row_group: usize,
@@ -70,48 +81,102 @@ impl Columns {
                 Some(column) => fields.push((field, Origin::Flat(Box::new(column)))),
                 None => others.push((field, root)),
             }
+||||||| base
+    pub fn new(
+        file: &OpenFile,
+        row_group: usize,
+        rows: RowSelection,
+        wanted: &[usize],
+        shape: &Shape,
+    ) -> Result<Self> {
+        let (mut fields, mut others) = (Vec::new(), Vec::new());
+        for &field in wanted {
+            let Some(root) = file.binding.roots[field] else {
+                fields.push((field, Origin::Constant));
+                continue;
+            };
+            let open =
+                || FlatColumn::open(&file.handle, &file.footer, row_group, root, shape.pool_bytes);
+            match if shape.splits_pages { None } else { file.handle.decode(open)? } {
+                Some(column) => fields.push((field, Origin::Flat(Box::new(column)))),
+                None => others.push((field, root)),
+            }
+=======
+    /// Also returns the wanted rows.
+    pub fn new(file: &OpenFile, wanted: &Wanted) -> Result<(Self, UnreadRows)> {
+        if u32::try_from(wanted.rows.row_count() + wanted.rows.skipped_row_count()).is_err() {
+            let what = format!("a row group of over 2^32 rows in {}", file.handle.file().location);
+            return Err(fail(Error::unsupported(what)));
+>>>>>>> growth
         }
-        let mut roots: Vec<_> = others.iter().map(|other| other.1).collect();
-        roots.sort_unstable();
-        roots.dedup();
-        let position = |root| Origin::Library(roots.partition_point(|&own| own < root));
-        fields.extend(others.iter().map(|&(field, root)| (field, position(root))));
-        let (remaining, unread) = (rows.row_count(), rows.clone().into());
-        let mask = ProjectionMask::roots(file.footer.parquet_schema(), roots);
-        let open = || library_reader(file, row_group, mask, rows, shape);
-        let reader = (!others.is_empty()).then(|| file.handle.decode(open)).transpose()?;
-        let claims = |field: usize| Claims::of(file, row_group, file.binding.roots[field]?);
-        let claims = fields.iter().map(|(field, _)| claims(*field)).collect();
-        Ok(Self { fields, claims, reader, unread, remaining })
+        let (rows, open) = (UnreadRows::of_selection(&wanted.rows), file.binding.roots.iter());
+        let open = open.map(|_| None).collect();
+        Ok((
+            Self {
+                row_group: wanted.row_group,
+                position: wanted.position,
+                wanted: rows.clone(),
+                open,
+            },
+            rows,
+        ))
     }
 
-    /// The next batch, with an entry for each of the scan's fields, and its row count.
-    pub fn next(
+    /// Promises that only these `rows` will be asked of the fields that are not open yet.
+    pub fn confine_to(&mut self, rows: &RowList) {
+        self.wanted = UnreadRows::of_list(rows);
+    }
+
+    /// `rows` is not empty.
+    pub fn read(
         &mut self,
+        field: usize,
+        rows: &RowList,
         file: &OpenFile,
         shape: &Shape,
-    ) -> Result<(Vec<Option<ArrayRef>>, usize)> {
-        let rows = self.remaining.min(shape.batch_rows);
-        self.remaining -= rows;
-        let mut stored = Vec::new();
-        if let Some(reader) = &mut self.reader {
-            match file.handle.decode(|| reader.next().transpose())? {
-                Some(batch) if batch.num_rows() == rows => stored = batch.into_parts().1,
-                _ => return Err(file.handle.undecodable("Its row counts contradict its pages.")),
-            }
+    ) -> Result<ArrayRef> {
+        if shape.scan.position_field == Some(field) {
+            return Ok(positions::of_rows(self.position, rows));
         }
-        let runs = self.next_runs(rows);
-        let mut columns = vec![None; shape.scan.fields.fields().len()];
-        for ((field, origin), claims) in self.fields.iter_mut().zip(&mut self.claims) {
-            let data_type = shape.scan.fields.field(*field).data_type();
-            let name = file.binding.stored.columns.field(*field).name();
-            let location = &file.handle.file().location;
-            let mut checked = |values: ArrayRef| {
-                if let Some(claim) = claims.as_mut().map_or(Ok(None), |it| it.broken_by(&values))? {
-                    return Err(file.handle.undecodable(format!(
-                        "The values of column \"{name}\" contradict its {claim} in the footer."
-                    )));
+        let data_type = shape.scan.fields.field(field).data_type();
+        let name = file.binding.stored.columns.field(field).name();
+        let conform = |column| in_type(column, data_type, file, field);
+        let obey_rules = |column| {
+            file.binding.rules[field]
+                .apply(column, name, &file.handle.file().location)
+                .map_err(fail)
+        };
+        let Some(root) = file.binding.roots[field] else {
+            return obey_rules(conform(
+                file.binding.constants[field].to_array_of_size(rows.len())?,
+            )?);
+        };
+        let open = match self.open[field].take() {
+            Some(open) => open,
+            None => {
+                (self.decoder(root, rows, file, shape)?, Claims::of(file, self.row_group, root))
+            }
+        };
+        let (decoder, claims) = self.open[field].insert(open);
+        let mut checked = |values: ArrayRef| {
+            if let Some(claim) = claims.as_mut().map_or(Ok(None), |it| it.broken_by(&values))? {
+                return Err(file.handle.undecodable(format!(
+                    "The values of column \"{name}\" contradict its {claim} in the footer."
+                )));
+            }
+            infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
+        };
+        obey_rules(match decoder {
+            Decoder::Library(column) => conform(checked(column.read(rows, file)?)?)?,
+            Decoder::Flat(flat) => {
+                let column = checked(file.handle.decode(|| flat.read(rows))?)?;
+                let is_as_written =
+                    !data_type.is_floating() && file.binding.calendars[field].is_empty();
+                match flat.data_type() == data_type && is_as_written {
+                    true => column,
+                    false => conform(expand(&column, flat.data_type())?)?,
                 }
+<<<<<<< main
                 infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
             };
             let conform = |column| in_type(column, data_type, file, *field);
@@ -146,22 +211,57 @@ impl Columns {
             columns[*field] = Some(column.map_err(fail)?);
         }
         Ok((columns, rows))
+||||||| base
+                infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
+            };
+            let conform = |column| in_type(column, data_type, file, *field);
+            let column = match origin {
+                Origin::Constant => {
+                    conform(file.binding.constants[*field].to_array_of_size(rows)?)?
+                }
+                Origin::Library(position) => conform(checked(stored[*position].clone())?)?,
+                Origin::Flat(flat) => {
+                    let column = checked(file.handle.decode(|| flat.read(&runs, rows))?)?;
+                    let is_as_written =
+                        !data_type.is_floating() && file.binding.calendars[*field].is_empty();
+                    match flat.data_type() == data_type && is_as_written {
+                        true => column,
+                        false => conform(expand(&column, flat.data_type())?)?,
+                    }
+                }
+            };
+            let column = file.binding.rules[*field].apply(column, name, location);
+            columns[*field] = Some(column.map_err(fail)?);
+        }
+        Ok((columns, rows))
+=======
+            }
+        })
+>>>>>>> growth
     }
 
-    /// The runs up to the last of the next `rows` selected rows.
-    fn next_runs(&mut self, mut rows: usize) -> Vec<RowSelector> {
-        let mut runs = Vec::new();
-        while rows > 0
-            && let Some(mut run) = self.unread.pop_front()
+    fn decoder(
+        &self,
+        root: usize,
+        first_rows: &RowList,
+        file: &OpenFile,
+        shape: &Shape,
+    ) -> Result<Decoder> {
+        let OpenFile { handle, footer, .. } = file;
+        let flat = || FlatColumn::open(handle, footer, self.row_group, root, shape.pool_bytes);
+        if !shape.splits_pages
+            && let Some(mut column) = handle.decode(flat)?
         {
-            if !run.skip && run.row_count > rows {
-                self.unread.push_front(RowSelector::select(run.row_count - rows));
-                run.row_count = rows;
+            if handle.file().stored.is_some() {
+                // SAFETY: a stored file was written from Arrow's texts, and no byte of it is handed
+                // out before its checksum has been verified.
+                unsafe { column.trust_texts() };
             }
-            rows -= if run.skip { 0 } else { run.row_count };
-            runs.push(run);
+            return Ok(Decoder::Flat(Box::new(column)));
         }
-        runs
+        let rows = self.wanted.starting_at(first_rows.span().start);
+        let open = || LibraryColumn::open(file, self.row_group, root, rows, shape);
+        Ok(Decoder::Library(Box::new(handle.decode(open)?)))
     }
 }
 
@@ -191,29 +291,6 @@ fn in_type(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Re
                 .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?,
         };
     change_deeply(&column, &|values| Ok(with_one_nan(values)))
-}
-
-fn library_reader(
-    file: &OpenFile,
-    row_group: usize,
-    mask: ProjectionMask,
-    rows: RowSelection,
-    shape: &Shape,
-) -> parquet::errors::Result<ParquetRecordBatchReader> {
-    let OpenFile { handle, footer, .. } = file;
-    let types = Some(footer.schema().fields());
-    let levels = parquet_to_arrow_field_levels(footer.parquet_schema(), mask, types)?;
-    let largest_value = shape.splits_pages.then_some(shape.pool_bytes / LARGEST_VALUES_IN_POOL);
-    let pages = SplitRowGroup {
-        handle,
-        metadata: footer.metadata(),
-        row_group,
-        disk: &shape.disk,
-        largest_value,
-        pool_bytes: shape.pool_bytes,
-    };
-    let rows = Some(rows).filter(|rows| rows.skipped_row_count() > 0);
-    ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, shape.batch_rows, rows)
 }
 
 /// Arrow orders floats by their bits, and SQL has one NaN, which is above every number.

@@ -19,11 +19,12 @@ use crate::storage::{self, FooterError, Storage};
 use pivotwell_runtime::failure::raise;
 
 /// The files that a worker may read.
+#[derive(Clone)]
 pub struct Files {
     storages: Vec<Arc<dyn Storage>>,
     network: tokio::runtime::Handle,
-    footers: Mutex<Footers>,
-    pub(super) kept: Kept,
+    footers: Arc<Mutex<Footers>>,
+    pub(super) kept: Arc<Kept>,
 }
 
 impl Files {
@@ -35,7 +36,14 @@ impl Files {
         kept: Kept,
     ) -> Self {
         let footers = Footers { recent: LruQueue::new(), bytes: 0, limit: footer_cache_bytes };
-        Self { storages, network, footers: Mutex::new(footers), kept }
+        Self { storages, network, footers: Arc::new(Mutex::new(footers)), kept: Arc::new(kept) }
+    }
+
+    /// These files and those of `first`, with the same caches.
+    pub fn with(&self, first: Arc<dyn Storage>) -> Self {
+        let mut files = self.clone();
+        files.storages.insert(0, first);
+        files
     }
 
     /// Drops all that it keeps to save work.
@@ -62,6 +70,9 @@ impl Files {
     }
 
     pub(super) fn handle(&self, file: &Arc<File>) -> Result<Handle> {
+        if !file.uploaded.is_empty() {
+            return Ok(Handle::new(file.clone(), Arc::new(file.uploaded.clone()), &self.network));
+        }
         let storage = self.storages.iter().find(|storage| storage.keeps(file));
         let unknown = || fail(Error::internal(format!("nothing keeps {}", file.location)));
         let ranges = storage.ok_or_else(unknown)?.open(file).map_err(raise)?;

@@ -1,4 +1,6 @@
 //! Keeps the bytes that short slices have fetched from buckets: samples, lookups, and small tables.
+//! It also keeps those of tiny stored files, whose two holders would otherwise serve every lookup that
+//! joins them.
 //!
 //! Such a slice is all waiting and no work, the rest of its query waits for it, and the next query
 //! asks for the same again. A long scan hides its own waiting, and is never let in to crowd them out.
@@ -18,6 +20,7 @@ use pivotwell_protocol::{File, FileRows};
 use super::handle::Handle;
 
 const SHORT_SLICE_ROWS: u64 = 1 << 17;
+const TINY_FILE_ROWS: u64 = 4096;
 /// No one row group may take more than such a share of the room.
 const ROW_GROUPS_IN_ROOM: usize = 16;
 /// What an entry takes besides its bytes.
@@ -31,9 +34,15 @@ pub struct Kept {
     reservation: MemoryReservation,
 }
 
-pub(super) fn is_worth_keeping<'a>(pieces: impl Iterator<Item = &'a FileRows>) -> bool {
-    let far_rows =
-        |piece: &FileRows| piece.file.is_far().then(|| piece.rows.end - piece.rows.start);
+/// `is_by_keys` if a join's keys filter the scan, as in a lookup. Other scans run where their files are.
+pub(super) fn is_worth_keeping<'a>(
+    pieces: impl Iterator<Item = &'a FileRows>,
+    is_by_keys: bool,
+) -> bool {
+    let suits = |it: &FileRows| {
+        it.file.is_far() || is_by_keys && it.file.stored.is_some() && it.rows.end <= TINY_FILE_ROWS
+    };
+    let far_rows = |piece: &FileRows| suits(piece).then(|| piece.rows.end - piece.rows.start);
     pieces.map(far_rows).sum::<Option<u64>>().is_some_and(|rows| rows <= SHORT_SLICE_ROWS)
 }
 

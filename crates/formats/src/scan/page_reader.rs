@@ -26,6 +26,8 @@ use crate::thrift::{self, Item};
 const UNANNOUNCED_PAGES_IN_POOL: usize = 8;
 const LARGEST_UNBUDGETED_PAGE_BYTES: usize = 256 << 20;
 const CHECKSUM_STEP_BYTES: u64 = 256 << 10;
+/// A page up to this size is read together with its header, if the file's index says where it ends.
+const SINGLE_READ_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Kind {
@@ -48,6 +50,8 @@ pub(super) struct Header {
     encodings: [i64; 3],
     checksum: Option<u32>,
     pub second_version: Option<SecondVersion>,
+    /// The body as it is stored, if it came with the header.
+    stored: Option<Bytes>,
 }
 
 /// Such a page begins with its levels, which are never compressed.
@@ -63,7 +67,11 @@ pub(super) struct SecondVersion {
 impl Header {
     /// The header that begins at `position`.
     pub fn read(file: &impl ChunkReader, position: u64) -> Result<Self> {
-        let (mut input, mut header) = (file.get_read(position)?.take(u64::MAX), Self::default());
+        Self::parse(file.get_read(position)?, position)
+    }
+
+    fn parse(input: impl Read, position: u64) -> Result<Self> {
+        let (mut input, mut header) = (input.take(u64::MAX), Self::default());
         let (mut code, mut stored, mut second) = (None, None, SecondVersion::default());
         // The field ids and the codes are those of parquet.thrift.
         let negative = thrift::walk(&mut input, |path, item| {
@@ -185,7 +193,7 @@ impl<R: ChunkReader> Pages<R> {
     /// The header of the next page that has something in it.
     pub fn peek(&mut self) -> Result<Option<&Header>> {
         while self.next.is_none() && !self.unread.is_empty() {
-            let header = Header::read(&self.file, self.unread.start)?;
+            let header = self.read_header()?;
             self.check(&header)?;
             match (header.kind, header.values) {
                 (Kind::Index, _) | (Kind::Data, 0) => self.unread.start = header.body.end,
@@ -208,7 +216,20 @@ impl<R: ChunkReader> Pages<R> {
         header.verify(checksum.finalize())
     }
 
-    fn take_header(&mut self) -> Result<Option<Header>> {
+    fn read_header(&self) -> Result<Header> {
+        let start = self.unread.start;
+        let length = self.indexed().map(|(_, end)| end.min(self.unread.end).saturating_sub(start));
+        let Some(length @ ..=SINGLE_READ_BYTES) = length else {
+            return Header::read(&self.file, start);
+        };
+        let page = self.file.get_bytes(start, length as usize)?;
+        let header = Header::parse(&page[..], start)?;
+        let body = (header.body.start - start) as usize..(header.body.end - start) as usize;
+        Ok(Header { stored: (body.end <= page.len()).then(|| page.slice(body)), ..header })
+    }
+
+    /// Moves past the next page. [`Self::page`] reads it, then or later.
+    pub fn take_header(&mut self) -> Result<Option<Header>> {
         self.peek()?;
         Ok(self.next.take().inspect(|header| self.unread.start = header.body.end))
     }
@@ -259,7 +280,8 @@ impl<R: ChunkReader> Pages<R> {
         if header.bytes.max(header.stored_bytes()) + header.length_bytes() > self.pool_bytes {
             return Err(corrupt("a page is far larger than the footer says"));
         }
-        let stored = self.file.get_bytes(header.body.start, header.stored_bytes())?;
+        let read = || self.file.get_bytes(header.body.start, header.stored_bytes());
+        let stored = header.stored.clone().map_or_else(read, Ok)?;
         pivotwell_runtime::meter::note_scanned(stored.len() as u64);
         if header.checksum.is_some() {
             header.verify(crc32fast::hash(&stored))?;
@@ -269,11 +291,8 @@ impl<R: ChunkReader> Pages<R> {
             second => self.codec.decompress(stored, second.map_or(0, level_bytes), header.bytes),
         }
     }
-}
 
-impl<R: ChunkReader> PageReader for Pages<R> {
-    fn get_next_page(&mut self) -> Result<Option<Page>> {
-        let Some(header) = self.take_header()? else { return Ok(None) };
+    pub fn page(&mut self, header: Header) -> Result<Page> {
         let (buf, num_values) = (self.body(&header)?, header.values as u32);
         let [values, definitions, repetitions] = header.encodings.map(encoding);
         let (encoding, statistics) = (values?, None);
@@ -302,7 +321,13 @@ impl<R: ChunkReader> PageReader for Pages<R> {
             },
         };
         deltas::prepare(&mut page, self.chunk.column_descr())?;
-        Ok(Some(page))
+        Ok(page)
+    }
+}
+
+impl<R: ChunkReader> PageReader for Pages<R> {
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        self.take_header()?.map(|header| self.page(header)).transpose()
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {

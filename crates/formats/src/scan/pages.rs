@@ -32,19 +32,19 @@ pub(super) struct Footprint {
     pub row_bytes: usize,
 }
 
-/// The chunks of these top-level columns of the file.
+/// The chunks of these top-level columns of the file, each after its position among all.
 fn chunks<'a>(
     file: &'a OpenFile,
     row_group: usize,
     roots: &'a [usize],
-) -> impl Iterator<Item = &'a ColumnChunkMetaData> {
+) -> impl Iterator<Item = (usize, &'a ColumnChunkMetaData)> {
     let all = file.footer.metadata().row_group(row_group).columns().iter().enumerate();
     let is_read = |leaf| roots.contains(&file.footer.parquet_schema().get_column_root_idx(leaf));
-    all.filter(move |(leaf, _)| is_read(*leaf)).map(|(_, chunk)| chunk)
+    all.filter(move |(leaf, _)| is_read(*leaf))
 }
 
 pub(super) fn check_codecs(file: &OpenFile, row_group: usize, roots: &[usize]) -> Result<()> {
-    match chunks(file, row_group, roots).any(|it| it.compression() == Compression::LZO) {
+    match chunks(file, row_group, roots).any(|it| it.1.compression() == Compression::LZO) {
         true => Err(fail(Error::unsupported(format!("LZO in {}", file.handle.file().location)))),
         false => Ok(()),
     }
@@ -63,12 +63,15 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
     let group = file.footer.metadata().row_group(row_group);
     let (mut whole, mut split, mut row_bytes) = (Need::default(), Need::default(), 0usize);
     let (mut beside, mut by_root) = (0, HashMap::<_, usize>::new());
-    for chunk in chunks(file, row_group, roots) {
+    for (leaf, chunk) in chunks(file, row_group, roots) {
         let size = chunk.uncompressed_size().max(0) as usize;
         let worth_a_look = size > SMALL_CHUNK_BYTES || chunk.column_type() == Type::BYTE_ARRAY;
         let fetched_in_part = file.handle.has_any() && !file.handle.has(requests::whole(chunk));
         // Bytes that make no sense are for the decoder to report.
-        let pages = (worth_a_look && !fetched_in_part).then(|| walk(&file.handle, chunk, size));
+        let pages = (worth_a_look && !fetched_in_part).then(|| {
+            of_stored_chunk(file, row_group, leaf)
+                .unwrap_or_else(|| walk(&file.handle, chunk, size))
+        });
         let pages = pages.filter(|pages| !pages.is_empty()).unwrap_or_else(|| {
             let most = if fetched_in_part { ORDINARY_PAGE_BYTES } else { SMALL_CHUNK_BYTES };
             vec![Header::assumed(size.min(most))]
@@ -133,6 +136,38 @@ impl Need {
         self.held += dictionary + data;
         dictionary + data
     }
+}
+
+/// Like [`walk`], for a stored table's file, whose index tells the size of most pages well enough.
+/// Reading every header would take longer than reading the one page that a lookup needs.
+fn of_stored_chunk(file: &OpenFile, row_group: usize, leaf: usize) -> Option<Vec<Header>> {
+    let metadata = file.handle.file().stored.as_ref().map(|_| file.footer.metadata())?;
+    let (group, index) = (metadata.row_group(row_group), metadata.offset_index()?.get(row_group)?);
+    let (chunk, index) = (group.column(leaf), index.get(leaf)?);
+    let (value_bytes, texts) = match chunk.column_type() {
+        _ if chunk.column_descr().max_rep_level() > 0 => return None,
+        Type::INT32 | Type::FLOAT => (4, None),
+        Type::INT64 | Type::DOUBLE => (8, None),
+        Type::BYTE_ARRAY => (4, Some(index.unencoded_byte_array_data_bytes()?)),
+        _ => return None,
+    };
+    let (size, pages) = (chunk.uncompressed_size() as usize, index.page_locations());
+    let ends = pages.iter().skip(1).map(|it| it.first_row_index).chain([group.num_rows()]);
+    let data = pages.iter().zip(ends).enumerate().map(|(at, (page, end))| {
+        let values = (end - page.first_row_index) as usize;
+        let text_bytes = texts.map_or(Some(&0), |all| all.get(at))?;
+        // NULLs and the widths of differences take less than half a byte a row.
+        let bytes = size.min(*text_bytes as usize + values * value_bytes + values / 2 + 64);
+        if bytes > SMALL_CHUNK_BYTES {
+            return Header::read(&file.handle, page.offset as u64).ok();
+        }
+        let mut header = Header::assumed(bytes);
+        (header.values, header.body) = (values, 0..page.compressed_page_size as u64);
+        Some(header)
+    });
+    let dictionary = chunk.dictionary_page_offset();
+    let dictionary = dictionary.map(|at| Header::read(&file.handle, at as u64).ok());
+    dictionary.into_iter().chain(data).collect()
 }
 
 /// The headers of a chunk of `size` bytes, up to where no larger page can follow.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt64Array};
 use arrow::compute::cast;
 use arrow::compute::kernels::cmp;
-use arrow::datatypes::{DataType, Float64Type, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::Operator;
@@ -17,17 +17,23 @@ use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicate
 use parquet::arrow::arrow_reader::RowSelection;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::RowGroupMetaData;
-use pivotwell_protocol::TableSample;
+use pivotwell_protocol::{FileRows, TableSample};
 use pivotwell_visit::TreeNode;
 use roaring::RoaringTreemap;
 
+use super::bloom::Lookup;
 use super::files::OpenFile;
+use super::positions::PickedRows;
 use super::table_sample::Sampler;
 use pivotwell_operators::kernels::with_stock_casts;
+use pivotwell_operators::runtime_filter::{FewKeys, KeyFilter};
+use pivotwell_runtime::zones;
 
 /// Rows of one row group that may pass. The selection covers the whole row group.
 pub(super) struct Wanted {
     pub row_group: usize,
+    /// Of its first row, in the query's snapshot of its table.
+    pub position: u64,
     pub rows: RowSelection,
 }
 
@@ -59,22 +65,88 @@ fn casts_out_of_order(test: &Arc<dyn PhysicalExpr>, fields: &Schema) -> bool {
     search.unwrap_or(true)
 }
 
+/// Tells from statistics which row groups or pages may have a row that passes.
+enum Test {
+    Predicate(Arc<PruningPredicate>),
+    /// The column of this name must have one of a runtime filter's few integer keys.
+    Keys(String, Arc<KeyFilter>),
+    /// The column of this name must have a value in one of a runtime filter's spans.
+    Spans(String, Arc<KeyFilter>),
+}
+
+impl Test {
+    fn only_column(&self) -> Option<&str> {
+        match self {
+            Self::Predicate(it) => Some(it.required_columns().single_column()?.name()),
+            Self::Keys(name, _) | Self::Spans(name, _) => Some(name),
+        }
+    }
+
+    fn verdicts(&self, statistics: &impl PruningStatistics) -> Option<Vec<bool>> {
+        let (column, keys) = match self {
+            Self::Predicate(predicate) => return predicate.prune(statistics).ok(),
+            Self::Spans(name, filter) => {
+                let (column, wanted) = (Column::new_unqualified(name), filter.spans()?);
+                let (least, most) =
+                    (statistics.min_values(&column)?, statistics.max_values(&column)?);
+                let spans = (0..least.len()).map(|at| zones::of_bounds(&least, &most, at));
+                return Some(spans.map(|it| it.is_none_or(|it| it.meets_any(wanted))).collect());
+            }
+            Self::Keys(name, filter) => (Column::new_unqualified(name), filter.few_keys()?),
+        };
+        let least = cast(&statistics.min_values(&column)?, &DataType::Int64).ok()?;
+        let most = cast(&statistics.max_values(&column)?, &DataType::Int64).ok()?;
+        let bounds = least.as_primitive::<Int64Type>().iter().zip(most.as_primitive::<Int64Type>());
+        let inside = bounds.map(|(least, most)| keys.between(least?, most?));
+        Some(inside.map(|keys| keys.is_none_or(|keys| !keys.is_empty())).collect())
+    }
+}
+
 pub(super) struct Pruner {
     fields: SchemaRef,
-    predicates: Vec<Arc<PruningPredicate>>,
+    tests: Vec<Test>,
+    lookups: Vec<Lookup>,
+    picked: PickedRows,
     sample: Option<TableSample>,
 }
 
 impl Pruner {
     /// A row matters only if it meets all of the `conditions`.
     pub fn new(fields: &SchemaRef, conditions: Vec<Arc<dyn PhysicalExpr>>) -> Self {
+        let lookups = conditions.iter().flat_map(Lookup::all_in).collect();
         let predicates = conditions.into_iter().filter_map(|filter| {
             let filter = with_stock_casts(filter).ok()?;
             let tests = split_conjunction(&filter).into_iter().cloned();
             let filter = conjunction(tests.filter(|test| !casts_out_of_order(test, fields)));
             PruningPredicateBuilder::new().with_file_schema(fields.clone()).build(filter)
         });
-        Self { fields: fields.clone(), predicates: predicates.collect(), sample: None }
+        Self {
+            fields: fields.clone(),
+            tests: predicates.map(Test::Predicate).collect(),
+            lookups,
+            picked: PickedRows::default(),
+            sample: None,
+        }
+    }
+
+    /// It also leaves out what can have none of the keys of these filters, where those are few.
+    pub fn with_keys(mut self, runtime_filters: &[(usize, Arc<KeyFilter>)]) -> Self {
+        for (field, filter) in runtime_filters {
+            let column = self.fields.field(*field).name().clone();
+            self.tests.extend(filter.spans().map(|_| Test::Spans(column.clone(), filter.clone())));
+            match filter.few_keys() {
+                Some(FewKeys::Integers(_)) => self.tests.push(Test::Keys(column, filter.clone())),
+                Some(FewKeys::Texts(all)) => {
+                    self.lookups.push(Lookup { column, values: all.clone() })
+                }
+                None => {}
+            }
+        }
+        self
+    }
+
+    pub fn picking(self, picked: PickedRows) -> Self {
+        Self { picked, ..self }
     }
 
     /// It also leaves out the rows that `sample` does not take.
@@ -82,10 +154,10 @@ impl Pruner {
         Self { sample, ..self }
     }
 
-    /// The parts of `rows` that must be read, in order.
-    pub fn wanted(&self, file: &OpenFile, rows: Range<u64>) -> Result<Vec<Wanted>> {
+    /// The parts of `piece` that must be read, in order.
+    pub fn wanted(&self, file: &OpenFile, piece: &FileRows) -> Result<Vec<Wanted>> {
         let groups = file.footer.metadata().row_groups();
-        let (rows, deleted) = (true_positions(file, rows), deleted(file)?);
+        let (rows, deleted) = (true_positions(file, piece.rows.clone()), deleted(file)?);
         let mut wanted = Vec::new();
         let (mut start, mut starts) = (0u64, Vec::with_capacity(groups.len()));
         for (row_group, group) in groups.iter().enumerate() {
@@ -97,7 +169,10 @@ impl Pruner {
                     without(&deleted, start, range).into_iter(),
                     count as usize,
                 );
-                wanted.push(Wanted { row_group, rows });
+                let position = piece.file_position + start;
+                let picked = self.picked.selection(position, count);
+                let rows = picked.map(|it| it.intersection(&rows)).unwrap_or(rows);
+                wanted.push(Wanted { row_group, position, rows });
             }
             starts.push(start);
             start = start.saturating_add(count);
@@ -106,16 +181,16 @@ impl Pruner {
             return Err(file.handle.undecodable("It has fewer rows than when it was listed."));
         }
 
-        for predicate in &self.predicates {
+        for test in &self.tests {
             let groups = wanted.iter().map(|wanted| &groups[wanted.row_group]).collect();
-            if let Ok(verdicts) = predicate.prune(&RowGroups { pruner: self, file, groups }) {
+            if let Some(verdicts) = test.verdicts(&RowGroups { pruner: self, file, groups }) {
                 let mut verdicts = verdicts.into_iter();
                 wanted.retain(|_| verdicts.next().unwrap_or(true));
             }
         }
-        for predicate in &self.predicates {
+        for test in &self.tests {
             for wanted in &mut wanted {
-                if let Some(pages) = self.pages(predicate, file, wanted.row_group) {
+                if let Some(pages) = self.pages(test, file, wanted.row_group) {
                     wanted.rows = wanted.rows.intersection(&pages);
                 }
             }
@@ -130,17 +205,27 @@ impl Pruner {
         Ok(wanted)
     }
 
+    /// Those of `wanted` that their Bloom filters do not rule out.
+    pub async fn look_up(&self, file: &OpenFile, mut wanted: Vec<Wanted>) -> Result<Vec<Wanted>> {
+        for lookup in &self.lookups {
+            let column = self.statistics(file, &lookup.column);
+            let Some(leaf) = column.and_then(|it| it.parquet_column_index()) else { continue };
+            for group in std::mem::take(&mut wanted) {
+                let chunk = file.footer.metadata().row_group(group.row_group).column(leaf);
+                if lookup.may_match(&file.handle, chunk).await? {
+                    wanted.push(group);
+                }
+            }
+        }
+        Ok(wanted)
+    }
+
     /// The rows of the pages that may pass. Pages of two columns do not line up, so only a
     /// predicate on one column can tell.
-    fn pages(
-        &self,
-        predicate: &PruningPredicate,
-        file: &OpenFile,
-        row_group: usize,
-    ) -> Option<RowSelection> {
+    fn pages(&self, test: &Test, file: &OpenFile, row_group: usize) -> Option<RowSelection> {
         let metadata = file.footer.metadata();
         let (bounds, offsets) = (metadata.column_index()?, metadata.offset_index()?);
-        let column = self.statistics(file, predicate.required_columns().single_column()?.name())?;
+        let column = self.statistics(file, test.only_column()?)?;
         let leaf = column.parquet_column_index()?;
         bounds.get(row_group)?.get(leaf)?;
         let pages = offsets.get(row_group)?.get(leaf)?.page_locations();
@@ -163,7 +248,7 @@ impl Pruner {
         let total = metadata.row_group(row_group).num_rows() as usize;
         let starts: Vec<_> =
             pages.iter().map(|page| page.first_row_index as usize).chain([total]).collect();
-        let verdicts = predicate.prune(&statistics).ok()?;
+        let verdicts = test.verdicts(&statistics)?;
         (verdicts.len() == pages.len() && starts[0] == 0 && starts.is_sorted()).then(|| {
             let kept = starts.windows(2).zip(verdicts).filter(|(_, keep)| *keep);
             RowSelection::from_consecutive_ranges(kept.map(|(page, _)| page[0]..page[1]), total)

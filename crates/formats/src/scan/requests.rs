@@ -12,6 +12,8 @@ use super::files::OpenFile;
 use super::prune::Wanted;
 
 const LONGEST_GAP_BYTES: u64 = 128 << 10;
+/// A call to another worker costs it about as much as sending this many bytes.
+const LONGEST_STORED_GAP_BYTES: u64 = 16 << 10;
 const LONGEST_REQUEST_BYTES: u64 = 4 << 20;
 
 /// A column chunk with larger pages is fetched whole, so that their headers can be looked at.
@@ -40,7 +42,12 @@ pub(super) fn needed(file: &OpenFile, wanted: &Wanted, fields: &[usize]) -> Vec<
 }
 
 pub(super) fn to_get(needed: &[Range<u64>], file: &OpenFile) -> Vec<Range<u64>> {
-    coalesce(needed.iter().filter(|&range| !file.handle.has(range.clone())).cloned().collect())
+    let missing = needed.iter().filter(|&range| !file.handle.has(range.clone())).cloned();
+    let is_stored = file.handle.file().stored.is_some();
+    coalesce(
+        missing.collect(),
+        if is_stored { LONGEST_STORED_GAP_BYTES } else { LONGEST_GAP_BYTES },
+    )
 }
 
 pub(super) fn whole(chunk: &ColumnChunkMetaData) -> Range<u64> {
@@ -80,12 +87,12 @@ fn pages_of(
         .then_some([dictionary, first.offset as u64..end as u64])
 }
 
-fn coalesce(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+fn coalesce(mut ranges: Vec<Range<u64>>, longest_gap: u64) -> Vec<Range<u64>> {
     ranges.sort_unstable_by_key(|range| range.start);
     let mut merged: Vec<Range<u64>> = Vec::new();
     for range in ranges {
         match merged.last_mut() {
-            Some(last) if range.start <= last.end + LONGEST_GAP_BYTES => {
+            Some(last) if range.start <= last.end + longest_gap => {
                 last.end = last.end.max(range.end)
             }
             _ => merged.push(range),
@@ -105,7 +112,8 @@ mod tests {
     #[test]
     fn near_ranges_are_joined_and_long_ones_are_cut() {
         const MIB: u64 = 1 << 20;
-        let asked = coalesce(vec![10 * MIB..16 * MIB, 1000..2000, 0..500, MIB..MIB + 1]);
+        let needed = vec![10 * MIB..16 * MIB, 1000..2000, 0..500, MIB..MIB + 1];
+        let asked = coalesce(needed, LONGEST_GAP_BYTES);
         assert_eq!(asked, [0..2000, MIB..MIB + 1, 10 * MIB..13 * MIB, 13 * MIB..16 * MIB]);
     }
 }

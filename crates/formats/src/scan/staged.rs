@@ -20,6 +20,7 @@ use super::files::OpenFile;
 use super::prune::Wanted;
 use super::row_filter::RowFilter;
 use super::row_group::Progress;
+use super::row_list::UnreadRows;
 use super::stored_form::expand;
 use pivotwell_operators::join::shed_strings;
 use pivotwell_runtime::batch::{batch_of, change_deeply};
@@ -35,21 +36,22 @@ pub(super) struct StagedScan {
     file_bytes: u64,
     /// One for each of `starts`, once all are in the file.
     readers: Vec<StreamReader<Cursor>>,
-    unread_rows: usize,
+    unsifted: UnreadRows,
 }
 
 /// The field that is being decoded.
 struct Staging {
     field: usize,
     schema: SchemaRef,
-    column: Columns,
+    columns: Columns,
+    unread: UnreadRows,
     encoder: StreamWriter<Vec<u8>>,
 }
 
 impl StagedScan {
     pub fn new(wanted: Wanted, fields: Vec<usize>, shape: &Shape) -> Result<Self> {
         Ok(Self {
-            unread_rows: wanted.rows.row_count(),
+            unsifted: UnreadRows::of_selection(&wanted.rows),
             wanted,
             unstaged: fields,
             staging: None,
@@ -64,20 +66,19 @@ impl StagedScan {
         &mut self,
         file: &OpenFile,
         shape: &Shape,
-        row_filter: &RowFilter,
+        row_filter: &mut RowFilter,
     ) -> Result<Progress> {
-        if self.unread_rows == 0 {
+        if self.unsifted.is_empty() {
             return Ok(Progress::Done);
         }
         if let Some(staging) = self.staging.take() {
             self.stage_a_batch(staging, file, shape)?;
         } else if let Some(field) = self.unstaged.pop() {
-            let (row_group, rows) = (self.wanted.row_group, self.wanted.rows.clone());
-            let column = Columns::new(file, row_group, rows, &[field], shape)?;
+            let (columns, unread) = Columns::new(file, &self.wanted)?;
             let schema = Arc::new(shape.scan.fields.project(&[field])?);
             let encoder = StreamWriter::try_new(Vec::new(), &schema)?;
             self.starts.push((field, self.file_bytes));
-            self.staging = Some(Staging { field, schema, column, encoder });
+            self.staging = Some(Staging { field, schema, columns, unread, encoder });
         } else {
             return self.sift_a_batch(shape, row_filter);
         }
@@ -85,12 +86,12 @@ impl StagedScan {
     }
 
     fn stage_a_batch(&mut self, mut own: Staging, file: &OpenFile, shape: &Shape) -> Result<()> {
-        let (mut columns, rows) = own.column.next(file, shape)?;
-        let values = columns[own.field].take().ok_or_else(lost)?;
+        let rows = own.unread.take(shape.batch_rows);
+        let values = own.columns.read(own.field, &rows, file, shape)?;
         let values = expand(&values, own.schema.field(0).data_type())?;
         // A view would take its whole page to disk with it.
         let values = change_deeply(&values, &|it| Ok::<_, ArrowError>(shed_strings(it, 1.1)))?;
-        own.encoder.write(&batch_of(own.schema.clone(), vec![values], rows)?)?;
+        own.encoder.write(&batch_of(own.schema.clone(), vec![values], rows.len())?)?;
 
         let encoded = std::mem::take(own.encoder.get_mut());
         let Some(spill) = Arc::get_mut(&mut self.file) else {
@@ -99,25 +100,22 @@ impl StagedScan {
         spill.write_all(&encoded)?;
         spill.flush()?;
         self.file_bytes += encoded.len() as u64;
-        self.staging = (own.column.remaining > 0).then_some(own);
+        self.staging = (!own.unread.is_empty()).then_some(own);
         Ok(())
     }
 
-    fn sift_a_batch(&mut self, shape: &Shape, row_filter: &RowFilter) -> Result<Progress> {
+    fn sift_a_batch(&mut self, shape: &Shape, row_filter: &mut RowFilter) -> Result<Progress> {
         for &(_, position) in &self.starts[self.readers.len()..] {
             let cursor = Cursor { file: self.file.clone(), position, block: Bytes::new() };
             self.readers.push(StreamReader::try_new(cursor, None)?);
         }
-        let rows = self.unread_rows.min(shape.batch_rows);
-        self.unread_rows -= rows;
+        let rows = self.unsifted.take(shape.batch_rows).len();
         let mut columns: Vec<Option<ArrayRef>> = vec![None; shape.scan.fields.fields().len()];
         for (&(field, _), reader) in self.starts.iter().zip(&mut self.readers) {
             let batch = reader.next().transpose()?.filter(|batch| batch.num_rows() == rows);
             columns[field] = Some(batch.ok_or_else(lost)?.column(0).clone());
         }
-        let (batch, _) =
-            row_filter.sift(columns, rows)?.finish(&shape.scan.output, &shape.output)?;
-        Ok(Progress::of(batch))
+        Ok(Progress::of(row_filter.filter_decoded(columns, rows, &shape.output)?))
     }
 }
 

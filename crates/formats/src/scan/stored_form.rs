@@ -4,17 +4,19 @@
 //! stored form exactly if its type is not its field's.
 
 use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, new_null_array};
-use arrow::compute::take;
 use arrow::datatypes::{DataType, UInt32Type};
 use arrow::error::ArrowError;
 
+use pivotwell_operators::join::Picker;
 use pivotwell_operators::kernels::widen;
 
 pub(super) fn expand(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     if let Some(coded) = codes(array, to) {
-        return match coded.values().is_empty() {
+        let (values, present) = (coded.values(), coded.nulls().cloned());
+        let picker = Picker::Scattered { rows: coded.keys().values(), present };
+        return match values.is_empty() {
             true => Ok(new_null_array(to, array.len())),
-            false => expand(&take(coded.values(), coded.keys(), None)?, to),
+            false => expand(&picker.pick(values)?, to),
         };
     }
     Ok(match (array.data_type(), to) {

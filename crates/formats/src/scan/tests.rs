@@ -1,3 +1,4 @@
+mod filters;
 mod lake;
 
 use std::os::unix::fs::MetadataExt;
@@ -84,9 +85,10 @@ impl Table {
                 decoders: Arc::new(Semaphore::new(1)),
             },
             fields,
-            pieces: vec![FileRows { file: self.file.clone(), rows }],
+            pieces: vec![FileRows { file: self.file.clone(), rows, file_position: 0 }],
             filters: filters.iter().map(bind).collect(),
             sample: None,
+            position_field: None,
             runtime_filters: Vec::new(),
             scanned: Arc::default(),
             output: output.to_vec(),
@@ -190,7 +192,8 @@ async fn statistics_skip_row_groups_and_pages() {
     let scan = table.scan(0..50_000, &[col("id").eq(lit(25_000))], &[0]);
     let Source::Parquet { files, stored, .. } = &scan.source else { unreachable!() };
     let file = files.open(files.handle(&table.file).unwrap(), stored).await.unwrap();
-    let wanted = Pruner::new(&scan.fields, scan.filters.clone()).wanted(&file, 0..50_000).unwrap();
+    let wanted =
+        Pruner::new(&scan.fields, scan.filters.clone()).wanted(&file, &scan.pieces[0]).unwrap();
     let wanted: Vec<_> = wanted.iter().map(|it| (it.row_group, it.rows.row_count())).collect();
     assert_eq!(wanted, [(1, 1024)]);
     assert_eq!(integers(&run(scan).await.unwrap(), 0), [25_000]);

@@ -62,7 +62,7 @@ impl Text {
             goes_on = record.position < wanted.end;
             let is_wanted = wanted.contains(&record.position)
                 && sampler.as_ref().is_none_or(|sampler| sampler.takes(record.position));
-            if is_wanted || (self.csv.header && record.position == 0) {
+            if is_wanted || (self.csv.header && record.line == 1) {
                 self.decoder.push(&record, &file).map_err(|it| raise(records.explain(it)))?;
             }
         }
@@ -73,9 +73,10 @@ impl Text {
     }
 }
 
-fn bytes_of(FileRows { file, rows }: &FileRows) -> Range<u64> {
+fn bytes_of(FileRows { file, rows, .. }: &FileRows) -> Range<u64> {
     let all = file.part.as_ref().map_or(0..file.size.0, |part| part.bytes.clone());
     let nominal = u128::from(file.nominal_rows.unwrap_or_default().0.max(1));
     let at = |row| all.start + (u128::from(row) * u128::from(all.end - all.start) / nominal) as u64;
-    at(rows.start)..at(rows.end)
+    // The text of a file that is not plain goes on beyond the file's size.
+    at(rows.start)..if u128::from(rows.end) == nominal { u64::MAX } else { at(rows.end) }
 }

@@ -6,10 +6,11 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 
 use super::stored_form::expand;
-use pivotwell_runtime::bits::where_true;
+use pivotwell_runtime::bits::where_set;
 
 pub(super) struct Verdicts {
-    by_code: Vec<bool>,
+    /// A bit for each code, and spare bytes, since a vector gathers four at a time.
+    by_code: Vec<u8>,
     /// Set if it is the same for every code.
     unanimous: Option<bool>,
     of_null: bool,
@@ -26,14 +27,15 @@ impl Verdicts {
         let of_null = test(new_null_array(data_type, 1)).ok()?.value(0);
         let count = passing.count_set_bits();
         let unanimous = (count == 0 || count == passing.len()).then_some(count > 0);
-        Some(Self { by_code: passing.iter().collect(), unanimous, of_null })
+        let by_code = [passing.sliced().as_slice(), &[0; 4]].concat();
+        Some(Self { by_code, unanimous, of_null })
     }
 
     pub fn look_up(&self, codes: &UInt32Array) -> BooleanBuffer {
         let passing = match self.unanimous {
             Some(true) => BooleanBuffer::new_set(codes.len()),
             Some(false) => BooleanBuffer::new_unset(codes.len()),
-            None => where_true(codes.values(), |code| self.by_code[code as usize]),
+            None => where_set(codes.values(), &self.by_code, |code| code),
         };
         match codes.nulls() {
             None => passing,

@@ -4,10 +4,11 @@
 //! is its number among the distinct ones.
 
 use arrow::array::{Array, ArrayData, ArrayRef, UInt32Array, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::buffer::{Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
+use pivotwell_runtime::bits::{fill_nulls, where_true};
 
 use super::strings::Strings;
 use crate::join::packing::{Integer, is_integer, range, with_integers};
@@ -40,17 +41,23 @@ impl Window {
         codes: &mut [u64],
     ) -> bool {
         let mut seen = 0;
-        let mut add = |code: &mut u64, value: T, mask: u64| {
+        let mut digit = |value: T| {
             let place = value.above(self.least);
-            seen |= (place | place.wrapping_add(1)) & mask;
-            *code |= (place.wrapping_add(1) & mask) << shift;
+            seen |= place | place.wrapping_add(1);
+            place.wrapping_add(1) << shift
         };
-        let cells = codes.iter_mut().zip(values);
         match nulls.filter(|nulls| nulls.null_count() > 0) {
-            None => cells.for_each(|(code, &value)| add(code, value, u64::MAX)),
-            Some(nulls) => cells.zip(nulls.iter()).for_each(|((code, &value), is_valid)| {
-                add(code, value, u64::from(is_valid).wrapping_neg())
-            }),
+            None => codes.iter_mut().zip(values).for_each(|(code, &value)| *code |= digit(value)),
+            Some(nulls) => {
+                // What lies under a NULL must not count as outside, so it is replaced by a true value.
+                let Some(valid) = nulls.valid_indices().next() else { return true };
+                let (mut values, mut digits) = (values.to_vec(), vec![0; values.len()]);
+                let filler = values[valid];
+                fill_nulls(&mut values, nulls, filler);
+                digits.iter_mut().zip(values).for_each(|(own, value)| *own = digit(value));
+                fill_nulls(&mut digits, nulls, 0);
+                codes.iter_mut().zip(digits).for_each(|(code, digit)| *code |= digit);
+            }
         }
         seen >> self.bits == 0
     }
@@ -86,17 +93,18 @@ impl Digit {
         let (window, nulls) = (self.window, column.nulls());
         match &mut self.strings {
             Some(strings) => {
-                strings.number(column, |row, number| codes[row] |= u64::from(number + 1) << shift);
-                strings.len() >> window.bits == 0
+                let numbers = strings.number(column).filter(|_| strings.len() >> window.bits == 0);
+                numbers.is_some_and(|numbers| window.encode(&numbers, nulls, shift, codes))
             }
             None => with_integers!(column, it => window.encode(it, nulls, shift, codes), false),
         }
     }
 
-    /// A window for the `column` that did not fit.
+    /// A window for the `column` that did not fit, unless its values are too far apart or too many.
     pub fn wider(&self, column: &ArrayRef) -> Option<Window> {
         if let Some(strings) = &self.strings {
-            return Some(Window { least: 0, bits: strings.len().checked_ilog2()? + 1 });
+            let bits = strings.len().checked_ilog2()? + 1;
+            return (!strings.is_full()).then_some(Window { least: 0, bits });
         }
         let (low, high) = with_integers!(column, it => range(column, it), None)?;
         self.window.including(low, high)
@@ -108,7 +116,7 @@ impl Digit {
 
     pub fn decode(self, codes: &[u64], shift: u32) -> Result<ArrayRef> {
         let digit = |code: u64| self.window.digit(code, shift);
-        let present = BooleanBuffer::collect_bool(codes.len(), |at| digit(codes[at]) != 0);
+        let present = where_true(codes, |code| digit(code) != 0);
         let nulls = Some(NullBuffer::new(present)).filter(|nulls| nulls.null_count() > 0);
         let places = codes.iter().map(|&code| digit(code).saturating_sub(1));
         let values = places.map(|place| self.window.least.wrapping_add(place.into()));

@@ -175,7 +175,7 @@ impl Set {
     fn merge(&mut self, batch: &RecordBatch, context: &TaskContext) -> Result<Option<Batches>> {
         let keys: Vec<_> = self.keys.iter().map(|&at| batch.column(at).clone()).collect();
         let (mut states, mut found) = (&batch.columns()[self.key_count..], Vec::new());
-        if keys.len() == self.key_count || !self.groups.find(&keys, batch.num_rows(), &mut found) {
+        if keys.len() == self.key_count || !self.groups.find(&keys, batch.num_rows(), &mut found)? {
             let unmerged = self.batch(batch.schema_ref(), keys, states.to_vec(), batch.num_rows());
             let earlier = self.drain(batch.schema_ref(), context)?;
             return Ok(Some(earlier.chain(stream::iter([unmerged])).boxed()));

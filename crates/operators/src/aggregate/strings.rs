@@ -1,14 +1,14 @@
-//! Numbers the distinct strings of a column, from 0.
+//! Numbers the distinct strings of a column, from 0, while they are few.
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder,
-};
+use arrow::array::{ArrayRef, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder};
+use arrow::buffer::Buffer;
 use hashbrown::HashTable;
+use pivotwell_runtime::view_memo::ViewMemo;
+use pivotwell_runtime::views::{Views, pointee};
 use xxhash_rust::xxh3::xxh3_64;
 
-const RECENT_BITS: u32 = 10;
-/// No string has this view.
-const NONE: (u128, u32) = (u128::MAX, 0);
+/// Beyond so many, few views are recent, and numbering a string costs more than hashing the whole key.
+const MOST_STRINGS: usize = 1 << 10;
 
 #[derive(Default)]
 pub(super) struct Strings {
@@ -17,9 +17,7 @@ pub(super) struct Strings {
     first_views: Vec<u128>,
     /// Each string's number, and half of its hash.
     numbers: HashTable<(u32, u32)>,
-    /// The numbers of some views. Rows that come from a dictionary or a join repeat their views, so
-    /// most are found here without a look at their bytes.
-    recent: Vec<(u128, u32)>,
+    recent: Option<Box<ViewMemo<u16>>>,
     /// A long string's view means the same only within its array.
     has_long_views: bool,
 }
@@ -29,65 +27,45 @@ impl Strings {
         self.numbers.len() as u64
     }
 
-    /// Calls `found` with each row that is not NULL, and its number.
-    #[inline(always)]
-    pub fn number(&mut self, column: &ArrayRef, found: impl FnMut(usize, u32)) {
-        if std::mem::take(&mut self.has_long_views) {
-            self.recent.clear();
-        }
-        self.recent.resize(1 << RECENT_BITS, NONE);
-        let column = column.as_string_view();
-        let views: &[u128] = column.views();
-        let rows = views.iter().copied().enumerate();
-        match column.nulls().filter(|nulls| nulls.null_count() > 0) {
-            None => self.visit(column, rows, found),
-            Some(nulls) => {
-                self.visit(column, nulls.valid_indices().map(|at| (at, views[at])), found)
-            }
-        }
+    pub fn is_full(&self) -> bool {
+        self.numbers.len() >= MOST_STRINGS
     }
 
-    #[inline(always)]
-    fn visit(
-        &mut self,
-        column: &StringViewArray,
-        views: impl Iterator<Item = (usize, u128)>,
-        mut found: impl FnMut(usize, u32),
-    ) {
-        let mut recent = std::mem::take(&mut self.recent);
-        let slots = &mut recent[..1 << RECENT_BITS];
-        for (row, view) in views {
-            let slot = &mut slots[(mixed(view) >> (64 - RECENT_BITS)) as usize];
-            if slot.0 != view {
-                self.has_long_views |= view as u32 > MAX_INLINE_VIEW_LEN;
-                *slot = (view, self.intern(column.value(row), view));
-            }
-            found(row, slot.1);
-        }
-        self.recent = recent;
+    /// The number of each row, unless it became full. A NULL has that of the empty string.
+    pub fn number(&mut self, column: &ArrayRef) -> Option<Vec<u16>> {
+        let Views { views, buffers } = Views::new(column);
+        let (mut recent, mut numbers) =
+            (self.recent.take().unwrap_or_default(), vec![0; views.len()]);
+        let intern = &mut |view| (!self.is_full()).then(|| self.intern(view, buffers) as u16);
+        let fits = recent.number(&views, &mut numbers, intern);
+        self.recent = (!std::mem::take(&mut self.has_long_views)).then_some(recent);
+        fits.then_some(numbers)
     }
 
-    #[inline(never)]
-    fn intern(&mut self, value: &str, view: u128) -> u32 {
+    fn intern(&mut self, view: u128, buffers: &[Buffer]) -> u32 {
         let (is_short, next) = (view as u32 <= MAX_INLINE_VIEW_LEN, self.numbers.len() as u32);
-        let half = if is_short { mixed(view) >> 32 } else { xxh3_64(value.as_bytes()) } as u32;
+        self.has_long_views |= !is_short;
+        let inline = view.to_le_bytes();
+        let onward = if is_short { &inline[4..] } else { pointee(view, buffers) };
+        let value = &onward[..view as u32 as usize];
+        let half = if is_short { mixed(view) >> 32 } else { xxh3_64(value) } as u32;
         let hash = |half: u32| u64::from(half) << 32 | u64::from(half);
         let is_it = |&(number, own): &(u32, u32)| match is_short {
             _ if own != half => false,
             true => self.first_views[number as usize] == view,
-            false => self.values.get_value(number as usize) == value.as_bytes(),
+            false => self.values.get_value(number as usize) == value,
         };
         let entry = self.numbers.entry(hash(half), is_it, |own| hash(own.1));
         let number = entry.or_insert((next, half)).get().0;
         if number == next {
-            self.values.append_value(value);
+            self.values.append_value(String::from_utf8_lossy(value));
             self.first_views.push(view);
         }
         number
     }
 
     pub fn bytes(&self) -> usize {
-        let views = size_of_val(&*self.first_views) + size_of_val(&*self.recent);
+        let views = size_of_val(&*self.first_views) + size_of::<ViewMemo<u16>>();
         self.values.allocated_size() + self.numbers.allocation_size() + views
     }
 

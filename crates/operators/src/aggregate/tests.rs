@@ -1,4 +1,7 @@
-use arrow::array::{Decimal128Array, Int8Array, Int64Array, StringViewArray, UInt64Array};
+use arrow::array::{
+    BinaryViewArray, Decimal128Array, Float64Array, Int8Array, Int64Array, StringViewArray,
+    UInt64Array,
+};
 use arrow::compute::concat_batches;
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::ScalarValue;
@@ -13,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
-const KEYS: [&str; 5] = ["long", "tiny", "unsigned", "decimal", "text"];
+const KEYS: [&str; 8] = ["long", "tiny", "unsigned", "decimal", "text", "float", "flag", "bytes"];
 
 /// Batches whose keys drift, and may jump to the ends of their types.
 fn random_batches(random: &mut ChaCha8Rng, most_rows: usize) -> Vec<RecordBatch> {
@@ -35,9 +38,14 @@ fn random_batches(random: &mut ChaCha8Rng, most_rows: usize) -> Vec<RecordBatch>
             Arc::new(UInt64Array::from_iter(numbers().map(|n| n.map(|n| n as u64)))),
             Arc::new(Decimal128Array::from_iter(numbers().map(|n| n.map(i128::from)))),
             Arc::new(StringViewArray::from_iter(numbers().map(|n| n.map(text)))),
+            Arc::new(Float64Array::from_iter(numbers().map(|n| n.map(|n| n as f64 / 7.0)))),
+            Arc::new(BooleanArray::from_iter(numbers().map(|n| n.map(|n| n % 3 == 0)))),
+            Arc::new(BinaryViewArray::from_iter(numbers().map(|n| n.map(text)))),
         ];
         let columns = KEYS.into_iter().zip(columns).map(|(name, column)| (name, column, true));
-        RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+        RecordBatch::try_from_iter_with_nullable(columns)
+            .unwrap()
+            .slice(rows / 50, rows - rows / 50)
     };
     (0..12).map(batch).collect()
 }
@@ -98,7 +106,7 @@ async fn agrees(batches: &[RecordBatch], keys: (&[&str], &[Vec<bool>]), pool_byt
 
 #[tokio::test]
 async fn groups_are_datafusions_however_the_keys_spread() {
-    for seed in 0..200 {
+    for seed in 0..320 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let batches = random_batches(random, 400);
         let first = random.random_range(0..KEYS.len());
@@ -128,4 +136,61 @@ async fn groups_are_whole_after_a_rest_and_after_a_refusal() {
     assert!(agrees(&batches[..40], (&["long"], &[]), 12 << 20).await);
     let rollup = [vec![false, false], vec![false, true], vec![true, true]];
     assert!(agrees(&batches[..40], (&["long", "text"], &rollup), 16 << 20).await);
+}
+
+#[tokio::test]
+async fn two_keys_with_one_hash_stay_two_groups() {
+    use pivotwell_runtime::hash::{absorb, hash_rows};
+
+    let (first, other) = (i64::MIN, i64::MAX);
+    let evening_out = absorb(0, first as u64).wrapping_sub(absorb(0, other as u64));
+    let batch = |keys: &[(i64, u64)]| {
+        let columns: [(_, ArrayRef, _); _] = [
+            ("long", Arc::new(Int64Array::from_iter_values(keys.iter().map(|it| it.0))), true),
+            ("unsigned", Arc::new(UInt64Array::from_iter_values(keys.iter().map(|it| it.1))), true),
+            ("text", Arc::new(StringViewArray::from_iter_values(keys.iter().map(|_| "x"))), true),
+        ];
+        RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+    };
+    let (a, b, mut hashes) = ((first, 0), (other, evening_out), Vec::new());
+    hash_rows(&batch(&[a, b]).columns()[..2], 2, &mut hashes).unwrap();
+    assert_eq!(hashes[0], hashes[1]);
+    for batches in [vec![batch(&[a, b, a])], vec![batch(&[a]), batch(&[(7, 7), b]), batch(&[b, a])]]
+    {
+        assert!(agrees(&batches, (&["long", "unsigned"], &[]), 1 << 40).await);
+    }
+}
+
+#[test]
+fn a_partial_aggregate_gives_up_early_only_where_it_would_merge_few_rows() {
+    let rows_grouped = |keys: u64, hot_share: f64| {
+        let (mut random, mut payoff) = (ChaCha8Rng::seed_from_u64(keys), Payoff::default());
+        let mut groups = std::collections::HashSet::new();
+        (1..=64).map(|batches| batches * 8192).find(|&rows| {
+            let key =
+                |_| if random.random_bool(hot_share) { 0 } else { random.random_range(0..keys) };
+            groups.extend((0..8192).map(key));
+            payoff.gives_up(rows, groups.len())
+        })
+    };
+    assert_eq!([rows_grouped(1 << 40, 0.0), rows_grouped(5_000_000, 0.1)], [Some(16_384); 2]);
+    assert_eq!(
+        [rows_grouped(9, 0.0), rows_grouped(200_000, 0.0), rows_grouped(1 << 40, 0.5)],
+        [None; 3]
+    );
+}
+
+#[tokio::test]
+async fn a_hot_key_among_unique_ones_is_still_merged() {
+    let batch = |at: i64| {
+        let keys = (at * 8000..(at + 1) * 8000).map(|row| if row % 10 == 0 { 0 } else { row });
+        let columns: [(_, ArrayRef, _); _] = [
+            ("long", Arc::new(Int64Array::from_iter_values(keys)), true),
+            ("text", Arc::new(StringViewArray::from(vec!["x"; 8000])), true),
+        ];
+        RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+    };
+    let (batches, steps) = (Vec::from_iter((0..50).map(batch)), [AggregateMode::Partial]);
+    let states = aggregated(&batches, (&["long"], &[]), &steps, accelerated, 1 << 40).await;
+    assert!((360_001..=360_050).contains(&states.len()));
 }

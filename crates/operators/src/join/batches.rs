@@ -9,12 +9,11 @@ use arrow::array::{
     Array, ArrayRef, GenericByteViewArray, OffsetSizeTrait, RecordBatch, new_empty_array,
 };
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 
 use super::NO_ROW;
 use pivotwell_runtime::batch::{batch_of, change_deeply};
-use pivotwell_runtime::pace::Pace;
 
 /// The join makes no batch larger than about this, unless a single row is.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -25,20 +24,33 @@ const NARROW_BYTES: u32 = 128;
 /// A batch, and how many bytes its rows have.
 pub struct Measured {
     pub batch: RecordBatch,
+    pub widths: Widths,
+}
+
+impl Measured {
+    pub fn new(batch: RecordBatch) -> Self {
+        Self { widths: Widths::new(batch.columns(), 0), batch }
+    }
+}
+
+/// How many bytes each row of some columns has.
+pub struct Widths {
     widest: usize,
     /// Empty if `widest` will do for all.
     widths: Vec<u32>,
 }
 
-impl Measured {
-    pub fn new(batch: RecordBatch) -> Self {
-        let (fixed, mut widths) = measure_rows(&batch);
+impl Widths {
+    /// Each row has `other_bytes` besides.
+    pub fn new(columns: &[ArrayRef], other_bytes: u32) -> Self {
+        let (fixed, mut widths) = measure_rows(columns);
+        let fixed = fixed + other_bytes;
         let varying = widths.iter().copied().max().unwrap_or(0);
         if varying <= NARROW_BYTES {
             widths = Vec::new();
         }
         widths.iter_mut().for_each(|width| *width = width.saturating_add(fixed));
-        Self { batch, widest: fixed as usize + varying as usize, widths }
+        Self { widest: fixed as usize + varying as usize, widths }
     }
 
     pub fn widest(&self) -> usize {
@@ -54,19 +66,19 @@ impl Measured {
     }
 
     pub fn memory(&self) -> usize {
-        batch_memory(&self.batch) + size_of_val(&self.widths[..])
+        size_of_val(&self.widths[..])
     }
 }
 
 pub fn widest_row(batch: &RecordBatch) -> usize {
-    let (fixed, widths) = measure_rows(batch);
+    let (fixed, widths) = measure_rows(batch.columns());
     fixed as usize + widths.into_iter().max().unwrap_or(0) as usize
 }
 
 /// The bytes that every row has, and what each has beyond them, if any do.
-fn measure_rows(batch: &RecordBatch) -> (u32, Vec<u32>) {
+fn measure_rows(columns: &[ArrayRef]) -> (u32, Vec<u32>) {
     let (mut fixed, mut widths) = (0, Vec::new());
-    batch.columns().iter().for_each(|column| measure(column, &mut fixed, &mut widths));
+    columns.iter().for_each(|column| measure(column, &mut fixed, &mut widths));
     (fixed, widths)
 }
 
@@ -167,29 +179,6 @@ pub fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
     Ok(batch_of(batch.schema(), columns, batch.num_rows())?)
 }
 
-/// Concatenates a column at a time, so that only one is ever in memory twice.
-pub async fn concat_releasing(
-    schema: SchemaRef,
-    chunks: Vec<RecordBatch>,
-    pace: &mut Pace,
-) -> Result<RecordBatch> {
-    let rows = chunks.iter().map(RecordBatch::num_rows).sum();
-    let mut pieces = vec![Vec::with_capacity(chunks.len()); schema.fields().len()];
-    for chunk in chunks {
-        pieces.iter_mut().zip(chunk.columns()).for_each(|(all, piece)| all.push(piece.clone()));
-    }
-    let mut columns = Vec::new();
-    for (field, pieces) in schema.fields().iter().zip(pieces) {
-        columns.push(if pieces.is_empty() {
-            new_empty_array(field.data_type())
-        } else {
-            concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?
-        });
-        pace.tick().await;
-    }
-    Ok(batch_of(schema, columns, rows)?)
-}
-
 /// Merges short batches, and lets others through uncopied. It does not keep their order.
 pub struct Coalescer {
     max_rows: usize,
@@ -214,7 +203,7 @@ impl Coalescer {
         }
         let batch = compact(&batch)?;
         // Views can share a string, which whoever copies them will have to hold many times.
-        let (fixed, widths) = measure_rows(&batch);
+        let (fixed, widths) = measure_rows(batch.columns());
         let varying: usize = widths.iter().map(|&width| width as usize).sum();
         let bytes = batch_memory(&batch).max(fixed as usize * batch.num_rows() + varying);
         if bytes * 2 >= self.max_bytes {

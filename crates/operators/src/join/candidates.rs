@@ -8,9 +8,12 @@ use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
+use pivotwell_runtime::bits::{set_offsets, where_true};
+use pivotwell_runtime::gather::gather_32;
 
 use super::NO_ROW;
 use super::batches::{MAX_BATCH_BYTES, Measured};
+use super::build_rows::BuildRows;
 use super::table::Groups;
 
 /// Row numbers, side by side. Where rows of one side come alone, the other list is empty.
@@ -20,30 +23,23 @@ pub struct Pairs {
     pub build: Vec<u32>,
 }
 
-/// The positions of the `true`s, found without a branch on each.
-#[inline(always)]
-pub fn rows_where(tests: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
-    let (mut rows, mut count) = (vec![0; tests.len()], 0);
-    for (row, passes) in tests.enumerate() {
-        rows[count] = row as u32;
-        count += usize::from(passes);
-    }
-    rows.truncate(count);
-    rows
-}
-
 impl Pairs {
     /// From a build row or [`NO_ROW`] for each probe row.
     pub fn of_found(found: Vec<u32>) -> Self {
-        if !found.contains(&NO_ROW) {
+        let has_row = where_true(&found, |row| row != NO_ROW);
+        if has_row.count_set_bits() == found.len() {
             return Self { probe: (0..found.len() as u32).collect(), build: found };
         }
-        let probe = rows_where(found.iter().map(|&row| row != NO_ROW));
-        Self { build: probe.iter().map(|&row| found[row as usize]).collect(), probe }
+        let probe = set_offsets(&has_row);
+        Self { build: gather_32(&found, &probe), probe }
     }
 
     pub fn len(&self) -> usize {
         self.probe.len().max(self.build.len())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.probe.iter().zip(&self.build).map(|(&probe, &build)| (probe as usize, build as usize))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,20 +55,16 @@ impl Pairs {
     }
 
     pub fn select(&mut self, kept: &BooleanBuffer) {
-        let count = kept.count_set_bits();
-        if count == kept.len() {
-            return;
+        if kept.count_set_bits() < kept.len() {
+            let kept = set_offsets(kept);
+            (self.probe, self.build) =
+                (gather_32(&self.probe, &kept), gather_32(&self.build, &kept));
         }
-        let (probe, build) = (&mut self.probe[..], &mut self.build[..]);
-        for (to, from) in kept.set_indices().enumerate() {
-            (probe[to], build[to]) = (probe[from], build[from]);
-        }
-        self.probe.truncate(count);
-        self.build.truncate(count);
     }
 
     /// Takes as many from the front as fit in a batch of up to `most` rows, and at least one.
-    pub fn take_batch(&mut self, probe: Option<&Measured>, build: &Measured, most: usize) -> Self {
+    pub fn take_batch(&mut self, probe: Option<&Measured>, build: &BuildRows, most: usize) -> Self {
+        let (probe, build) = (probe.map(|probe| &probe.widths), &build.widths);
         let sides = || {
             let sides = [(probe, &self.probe), (Some(build), &self.build)].into_iter();
             sides.filter_map(|(side, rows)| side.zip((!rows.is_empty()).then_some(rows)))
@@ -130,25 +122,28 @@ impl Search {
             return Pairs::default();
         }
         let (mut probe, mut build) = (vec![0; limit + BLOCK], vec![0; limit + BLOCK]);
-        let mut count = 0;
-        while let Some(span) = self.spans.get_mut(self.next).filter(|_| count < limit) {
-            let (row, taken) = (self.rows[self.next], span.len().min(limit - count));
-            let mut written = 0;
-            while written < taken {
-                let (at, first) = (count + written, span.start + written as u32);
-                let positions: [u32; BLOCK] = std::array::from_fn(|index| first + index as u32);
+        let (mut count, mut next) = (0, self.next);
+        for (span, &row) in self.spans[next..].iter_mut().zip(&self.rows[next..]) {
+            let (whole, mut first) = (count + (span.end - span.start) as usize, span.start);
+            let (mut at, end) = (count, whole.min(limit));
+            loop {
                 probe[at..at + BLOCK].fill(row);
-                build[at..at + BLOCK].copy_from_slice(&positions);
-                written += BLOCK;
+                build[at..at + BLOCK]
+                    .copy_from_slice(&[0, 1, 2, 3, 4, 5, 6, 7].map(|it| first + it));
+                (at, first) = (at + BLOCK, first + BLOCK as u32);
+                if at >= end {
+                    break;
+                }
             }
-            count += taken;
-            span.start += taken as u32;
-            self.next += usize::from(span.start == span.end);
+            span.start += (end - std::mem::replace(&mut count, end)) as u32;
+            if whole > limit {
+                break;
+            }
+            next += 1;
         }
+        self.next = next;
         probe.truncate(count);
-        build.truncate(count);
-        build.iter_mut().for_each(|position| *position = groups.members[*position as usize]);
-        Pairs { probe, build }
+        Pairs { probe, build: gather_32(&groups.members, &build[..count]) }
     }
 
     /// Goes round the probe rows that have not matched, with twice the partners each time, so that

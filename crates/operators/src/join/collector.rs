@@ -9,6 +9,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 
 use super::batches::{Coalescer, MAX_BATCH_BYTES, compact, memory_of};
+use super::build_rows::BuildRowsBuilder;
 use super::keys::KeyColumns;
 use super::table::{MAX_ROWS, OVERHEAD_PER_ROW};
 use pivotwell_runtime::pace::Pace;
@@ -58,21 +59,27 @@ impl Collector {
     /// Takes chunks until the side ends or `reservation` cannot grow to build a table of them.
     ///
     /// One batch's worth is taken even if it is refused. Any operator holds as much unasked, and
-    /// with it the join gets on however little memory is free.
-    pub async fn fill(&mut self, reservation: &MemoryReservation) -> Result<Vec<RecordBatch>> {
-        let (mut chunks, mut rows, mut bytes) = (Vec::new(), 0, 0);
+    /// with it the join gets on however little memory is free. `besides` is what else the caller will
+    /// hold for a chunk's rows.
+    pub async fn fill(
+        &mut self,
+        chunks: &mut BuildRowsBuilder,
+        reservation: &MemoryReservation,
+        besides: impl Fn(&RecordBatch) -> usize,
+    ) -> Result<()> {
+        let (mut rows, mut bytes) = (0, 0);
         while let Some(chunk) = self.next().await? {
-            let cost = cost_in_table(&chunk);
+            let (cost, is_first) = (cost_in_table(&chunk) + besides(&chunk), rows == 0);
             (rows, bytes) = (rows + chunk.num_rows(), bytes + cost);
-            if chunks.is_empty() || (rows <= self.chunk_rows && bytes <= MAX_BATCH_BYTES) {
+            if is_first || (rows <= self.chunk_rows && bytes <= MAX_BATCH_BYTES) {
                 reservation.grow(cost);
             } else if rows > MAX_ROWS || reservation.try_grow(cost).is_err() {
                 self.refused = Some(chunk);
                 break;
             }
-            chunks.push(chunk);
+            chunks.push(&chunk);
         }
-        Ok(chunks)
+        Ok(())
     }
 
     /// Whether the last [`Self::fill`] took all that was left.
@@ -88,6 +95,8 @@ impl Collector {
     }
 }
 
+/// A narrow column counts in full, since a later chunk may widen it.
+///
 /// A column is in memory twice while its chunks are concatenated. For one of a fixed width, the
 /// room for the index covers that, since the index comes later.
 fn cost_in_table(chunk: &RecordBatch) -> usize {

@@ -49,7 +49,10 @@ pub struct JoinCounters {
     pub(super) yielded: AtomicU64,
     pub(super) entered: AtomicU64,
     pub(super) tested: AtomicU64,
+    pub(super) searched: AtomicU64,
     pub(super) spilled: AtomicU64,
+    /// The scans of a join in place add the rows that they read.
+    pub fetched: Arc<AtomicU64>,
 }
 
 impl JoinCounters {
@@ -64,6 +67,8 @@ impl JoinCounters {
             probed: Rows(self.probed.load(Relaxed)),
             entered: Rows(self.entered.load(Relaxed)),
             tested: Rows(self.tested.load(Relaxed)),
+            searched: Rows(self.searched.load(Relaxed)),
+            fetched: Rows(self.fetched.load(Relaxed)),
             spilled: Bytes(self.spilled.load(Relaxed)),
         }
     }
@@ -98,6 +103,15 @@ impl JoinExec {
         let shape = Arc::new(Shape::new(join, probe.schema(), build.schema(), residual)?);
         let counters = Arc::new(JoinCounters::of(join.id));
         Ok(Self { shape, probe, build, marks, counters })
+    }
+
+    /// Lets a join that has just been made search its residual.
+    pub fn searching(mut self, searcher: Option<Arc<super::Searcher>>) -> Result<Self> {
+        let Some(shape) = Arc::get_mut(&mut self.shape) else {
+            return internal_err!("{self} is in use already");
+        };
+        shape.search_by(searcher, &self.probe.schema(), self.build.schema());
+        Ok(self)
     }
 
     /// What a residual sees: the probe side's fields, then the build side's.

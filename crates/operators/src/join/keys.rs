@@ -17,8 +17,12 @@ use datafusion::common::Result;
 use pivotwell_protocol::{ColumnId, JoinKey, Side};
 
 use super::candidates::Pairs;
+use super::picker::Picker;
 use super::shape::position;
+use pivotwell_runtime::bits::{fill_nulls, where_true};
+use pivotwell_runtime::gather::gather;
 use pivotwell_runtime::hash::float_word;
+use pivotwell_runtime::views::{Views, equal_strings};
 
 /// Where one side's batches have their keys.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,15 +48,25 @@ impl KeyColumns {
 
     /// The keys of `batch`, in a form in which equal values have equal bits.
     pub fn values(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        let keys = self.positions.iter().map(|&position| batch.column(position)).zip(&self.by_bits);
-        keys.map(|(key, &by_bits)| if by_bits { Ok(key.clone()) } else { canonical(key) }).collect()
+        self.values_of(|position| Ok(batch.column(position).clone()))
+    }
+
+    /// The same for rows of which `column` gives each column.
+    pub fn values_of(&self, column: impl Fn(usize) -> Result<ArrayRef>) -> Result<Vec<ArrayRef>> {
+        let keys = self.positions.iter().map(|&position| column(position)).zip(&self.by_bits);
+        keys.map(|(key, &by_bits)| if by_bits { key } else { canonical(&key?) }).collect()
     }
 
     /// Which rows have no NULL where it rules out a match. `None` if all.
     pub fn matchable(&self, batch: &RecordBatch) -> Option<NullBuffer> {
-        let strict = self.positions.iter().zip(&self.null_safe).filter(|(_, safe)| !**safe);
-        let nulls = strict.fold(None, |all, (&position, _)| {
-            NullBuffer::union(all.as_ref(), batch.column(position).logical_nulls().as_ref())
+        self.matchable_of(self.positions.iter().map(|&position| batch.column(position)))
+    }
+
+    /// The same, from the key columns alone.
+    pub fn matchable_of<'a>(&self, keys: impl Iterator<Item = &'a ArrayRef>) -> Option<NullBuffer> {
+        let strict = keys.zip(&self.null_safe).filter(|(_, safe)| !**safe);
+        let nulls = strict.fold(None, |all, (key, _)| {
+            NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref())
         });
         nulls.filter(|nulls| nulls.null_count() > 0)
     }
@@ -109,27 +123,31 @@ fn retain_natives<T: ArrowNativeType>(probe: &dyn Array, build: &dyn Array, pair
     retain_where(probe, build, pairs, |probe, build| left[probe] == right[build]);
 }
 
+/// Each comparison would wait for a view and then for its bytes. So the views are gathered first, in
+/// a loop whose cache misses overlap, and they say which bytes to fetch ahead.
 fn retain_views<T: ByteViewType>(
     probe: &GenericByteViewArray<T>,
     build: &GenericByteViewArray<T>,
     pairs: &mut Pairs,
 ) {
-    let (left, right) = (&probe.views()[..], &build.views()[..]);
-    // A view starts with its length and four bytes, and a short one holds the rest as well.
-    retain_where(probe, build, pairs, |probe, build| {
-        let (is_long, difference) = (left[probe] as u32 > 12, left[probe] ^ right[build]);
-        (difference as u64 == 0) & (is_long | (difference >> 64 == 0))
-    });
-    if !probe.data_buffers().is_empty() {
-        retain_where(probe, build, pairs, |probe_row, build_row| {
-            left[probe_row] as u32 <= 12
-                || view_bytes(probe, probe_row) == view_bytes(build, build_row)
-        });
+    let equal =
+        equal_strings(&gather_views(probe, &pairs.probe), &gather_views(build, &pairs.build));
+    if equal.contains(&false) {
+        pairs.select(&where_true(&equal, |equal| equal));
     }
 }
 
-fn view_bytes<T: ByteViewType>(array: &GenericByteViewArray<T>, row: usize) -> &[u8] {
-    array.value(row).as_ref()
+/// The views at `rows`. A NULL gets one that no string has.
+fn gather_views<'a, T: ByteViewType>(
+    array: &'a GenericByteViewArray<T>,
+    rows: &[u32],
+) -> Views<'a> {
+    const NULL_VIEW: u128 = 1 << 32;
+    let mut views = gather(array.views(), rows, |view| view);
+    if let Some(nulls) = (Picker::Scattered { rows, present: None }).nulls(array.nulls()) {
+        fill_nulls(&mut views, &nulls, NULL_VIEW);
+    }
+    Views { views: views.into(), buffers: array.data_buffers() }
 }
 
 #[inline(always)]

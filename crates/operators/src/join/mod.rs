@@ -16,15 +16,21 @@
 //! `JoinTable::memory_needed(join.build.size)` has been reserved.
 
 mod batches;
+mod build_rows;
 mod candidates;
 mod collector;
 mod exec;
+mod first;
+mod in_place;
+mod key_spans;
 mod keys;
 mod multiway;
 mod output;
 pub(crate) mod packing;
 mod pass;
+mod picker;
 mod run;
+mod search;
 mod shape;
 mod slots;
 mod spill;
@@ -33,8 +39,11 @@ mod table;
 pub use batches::shed_strings;
 pub use batches::{Coalescer, compact, widest_row};
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
+pub use in_place::InPlaceJoinExec;
 pub use multiway::{Chain, MultiwayExec};
-pub(crate) use slots::prefetch;
+pub use packing::integer_range;
+pub use picker::Picker;
+pub use search::{Bound, Branch, BranchKey, Searchable, Searcher};
 pub use table::{Granter, JoinTable};
 
 /// In a list of build rows, stands for none.

@@ -178,10 +178,11 @@ impl Router {
         };
         let before = route.counters.counts();
         let step = pass.step()?;
-        let JoinCounts { probed, yielded, tested, .. } = route.counters.counts();
+        let JoinCounts { probed, yielded, tested, searched, .. } = route.counters.counts();
         let own = &self.counters[route.member];
         own.yielded.fetch_add(yielded.0 - before.yielded.0, Relaxed);
         own.tested.fetch_add(tested.0 - before.tested.0, Relaxed);
+        own.searched.fetch_add(searched.0 - before.searched.0, Relaxed);
         let probed = ((probed.0 - before.probed.0) as f64 * *share).round() as u64;
         count_probed(&self.counters, route, probed);
         match step {
@@ -192,7 +193,7 @@ impl Router {
                 return Ok(ready.map(|batch| (joined, batch)));
             }
             Step::Hungry | Step::Done => drop(self.passes.pop()),
-            Step::Busy | Step::Marks(_) => {}
+            Step::Busy | Step::Marks(_) | Step::Carried(_) => {}
         }
         Ok(None)
     }
@@ -202,11 +203,11 @@ impl Router {
         let (rows, open) = (batch.num_rows(), self.routes.open(joined));
         let planned = Lookup::new(self.routes.get(joined, open[0]).await?, &batch)?;
         if open.len() == 1 || !planned.multiplies(rows) {
-            return self.begin(&batch, planned, 1.0);
+            return self.begin(&batch, planned, 1.0).await;
         }
         if let Some(&filter) = open.iter().find(|&&member| self.routes.only_filters(member)) {
             let lookup = Lookup::new(self.routes.get(joined, filter).await?, &batch)?;
-            return self.begin(&batch, lookup, 1.0);
+            return self.begin(&batch, lookup, 1.0).await;
         }
         let mut lookups = vec![planned];
         for &member in &open[1..] {
@@ -220,14 +221,14 @@ impl Router {
             dropped -= lookup.hits.len();
             if !lookup.hits.is_empty() {
                 let share = lookup.hits.len() as f64 / rows as f64;
-                self.begin(&batch, lookup, share)?;
+                self.begin(&batch, lookup, share).await?;
             }
         }
         count_probed(&self.counters, &first, dropped as u64);
         Ok(())
     }
 
-    fn begin(
+    async fn begin(
         &mut self,
         batch: &RecordBatch,
         Lookup { route, keys, hits }: Lookup,
@@ -236,7 +237,7 @@ impl Router {
         let (shape, table, counters) =
             (route.shape.clone(), route.table.clone(), route.counters.clone());
         let mut pass = Pass::new(shape, table, counters, self.step_rows, Chunk::default());
-        pass.feed_found(batch.clone(), keys, hits);
+        pass.feed_found(batch.clone(), keys, hits).await?;
         let bytes = (batch_memory(batch).min(MAX_BATCH_BYTES) as f64 * share) as usize;
         self.passes.push(Active { pass, route, share, bytes });
         let held = self.waiting.values().map(Coalescer::bytes);

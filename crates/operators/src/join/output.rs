@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::take;
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, new_null_array};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::{Result, internal_err};
 use pivotwell_protocol::Side;
 
-use super::NO_ROW;
 use super::batches::shed_strings;
+use super::build_rows::BuildRows;
 use super::candidates::Pairs;
+use super::picker::Picker;
 use pivotwell_runtime::batch::batch_of;
 
 #[derive(Clone, Copy)]
@@ -39,7 +39,7 @@ impl FromIterator<(Field, Origin)> for Projection {
 #[derive(Clone, Copy)]
 pub struct Sources<'a> {
     pub probe: Option<&'a RecordBatch>,
-    pub build: &'a RecordBatch,
+    pub build: &'a BuildRows,
     /// When rows of one side come alone: which of that side's rows matched.
     pub matched: Option<&'a BooleanBuffer>,
 }
@@ -67,12 +67,14 @@ impl Projection {
         for (field, &origin) in self.schema.fields().iter().zip(&self.origins) {
             columns.push(match (origin, sources.probe, sources.matched) {
                 (Origin::Column(Side::Probe, at), Some(batch), _) => {
-                    let picker = probe.get_or_insert_with(|| Picker::new(&pairs.probe));
-                    picker.pick(batch.column(at), rows, &finish)?
+                    let picker = probe.get_or_insert_with(|| Picker::new(&pairs.probe, rows));
+                    let picked = picker.pick(batch.column(at))?;
+                    if picker.shares(batch.num_rows()) { picked } else { finish(picked) }
                 }
                 (Origin::Column(Side::Build, at), ..) => {
-                    let picker = build.get_or_insert_with(|| Picker::new(&pairs.build));
-                    picker.pick(sources.build.column(at), rows, &finish)?
+                    let picker = build.get_or_insert_with(|| Picker::new(&pairs.build, rows));
+                    let picked = sources.build.pick(at, picker)?;
+                    if picker.shares(sources.build.len()) { picked } else { finish(picked) }
                 }
                 (Origin::Column(Side::Probe, _), None, _) | (Origin::Blank, ..) => {
                     new_null_array(field.data_type(), rows)
@@ -86,52 +88,5 @@ impl Projection {
             });
         }
         Ok(batch_of(self.schema.clone(), columns, rows)?)
-    }
-}
-
-/// How to get the wanted rows from each column of one side.
-enum Picker {
-    Nulls,
-    /// They follow each other from this row on.
-    Run(usize),
-    Scattered(UInt32Array),
-}
-
-impl Picker {
-    fn new(rows: &[u32]) -> Self {
-        let (Some(&first), Some(&last)) = (rows.first(), rows.last()) else { return Self::Nulls };
-        let is_run = last != NO_ROW
-            && last.checked_sub(first) == Some(rows.len() as u32 - 1)
-            && rows.iter().zip(first..).fold(true, |all, (&row, next)| all & (row == next));
-        if is_run {
-            return Self::Run(first as usize);
-        }
-        match rows.iter().map(|&row| u32::from(row == NO_ROW)).sum::<u32>() as usize {
-            0 => Self::Scattered(rows.to_vec().into()),
-            absent if absent == rows.len() => Self::Nulls,
-            _ => {
-                let present = BooleanBuffer::collect_bool(rows.len(), |at| rows[at] != NO_ROW);
-                let rows = rows.iter().map(|&row| if row == NO_ROW { 0 } else { row });
-                Self::Scattered(UInt32Array::new(rows.collect(), Some(NullBuffer::new(present))))
-            }
-        }
-    }
-
-    fn pick(
-        &self,
-        column: &ArrayRef,
-        rows: usize,
-        finish: impl Fn(ArrayRef) -> ArrayRef,
-    ) -> Result<ArrayRef> {
-        Ok(match self {
-            Self::Nulls => new_null_array(column.data_type(), rows),
-            Self::Run(_) if rows == column.len() => column.clone(),
-            Self::Run(first) if rows * 2 >= column.len() => column.slice(*first, rows),
-            Self::Run(first) => {
-                let run = UInt32Array::from_iter_values((*first as u32..).take(rows));
-                finish(take(column, &run, None)?)
-            }
-            Self::Scattered(rows) => finish(take(column, rows, None)?),
-        })
     }
 }

@@ -3,11 +3,13 @@
 //! Two rows get the same code below [`Packing::space`] exactly if their keys are equal. A row that
 //! can equal none of those that the packing was made from may get `space` itself.
 
+use std::hint::select_unpredictable;
+
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowNativeType, DataType};
 
-use pivotwell_runtime::bits::where_true;
+use pivotwell_runtime::bits::{fill_nulls, where_set};
 
 /// Calls `$body` with `$values` bound to the array's integers, or else gives `$otherwise`.
 macro_rules! with_integers {
@@ -74,28 +76,43 @@ impl Digit {
         self.span + u64::from(self.null_safe)
     }
 
-    /// Adds this digit to `codes`, in which `space` stands for no match.
-    fn append<T: Integer>(&self, array: &dyn Array, values: &[T], space: u64, codes: &mut [u64]) {
-        let (least, span, radix) = (self.least, self.span, self.radix());
-        let digit = |value: T| Some(value.above(least)).filter(|&it| it < span).unwrap_or(radix);
-        let append = |code: &mut u64, digit: u64| {
-            let matchable = (*code < space) & (digit < radix);
-            *code =
-                std::hint::select_unpredictable(matchable, *code * radix + digit, space * radix);
-        };
-        let cells = codes.iter_mut().zip(values);
-        match array.nulls().filter(|nulls| nulls.null_count() > 0) {
-            None if space == 1 && !self.null_safe => cells.for_each(|(code, value)| {
-                // So far a code is 0, or 1 if it can match nothing.
-                *code = (value.above(least) | code.wrapping_neg()).min(span);
-            }),
-            None => cells.for_each(|(code, &value)| append(code, digit(value))),
-            Some(nulls) => cells.zip(nulls.iter()).for_each(|((code, &value), valid)| {
-                append(code, std::hint::select_unpredictable(valid, digit(value), span));
-            }),
+    /// Each row's digit, or the radix if the row can match nothing.
+    fn of_rows<T: Integer, C: Code>(&self, array: &dyn Array, values: &[T]) -> Vec<C> {
+        let (least, span, radix) = (self.least, C::clamped(self.span), C::clamped(self.radix()));
+        let digit = |place: C| select_unpredictable(place < span, place, radix);
+        let mut digits = Vec::from_iter(values.iter().map(|it| digit(C::clamped(it.above(least)))));
+        if let Some(nulls) = array.nulls() {
+            fill_nulls(&mut digits, nulls, span);
         }
+        digits
     }
 }
+
+/// `u64`, or `u32` where the space allows it: a vector holds twice as many of those.
+pub trait Code: Copy + Ord {
+    /// The greatest code if `number` does not fit.
+    fn clamped(number: u64) -> Self;
+    fn append(self, radix: Self, digit: Self) -> Self;
+}
+
+macro_rules! codes {
+    ($($native:ty)*) => {$(
+        impl Code for $native {
+            #[inline(always)]
+            fn clamped(number: u64) -> Self {
+                let excess = number.unbounded_shr(Self::BITS) as Self;
+                number as Self | Self::from(excess != 0).wrapping_neg()
+            }
+
+            #[inline(always)]
+            fn append(self, radix: Self, digit: Self) -> Self {
+                self.wrapping_mul(radix).wrapping_add(digit)
+            }
+        }
+    )*};
+}
+
+codes!(u32 u64);
 
 impl Packing {
     /// For keys of these columns, each with whether its NULLs are equal. `None` if they are not
@@ -123,34 +140,33 @@ impl Packing {
     }
 
     /// Which rows of `column` have their code's bit set. It was made [of chunks](Self::of_chunks).
-    pub fn select(&self, column: &ArrayRef, bits: &[u64]) -> BooleanBuffer {
-        let (least, space) = (self.digits[0].least, self.space);
-        let is_set = |code: u64| bits[(code / 64) as usize] >> (code % 64) & 1 == 1;
+    /// The bits from [`Self::space`] on are clear, and there are some, but fewer than 2^32 in all.
+    pub fn select(&self, column: &ArrayRef, bits: &[u8]) -> BooleanBuffer {
+        let least = self.digits[0].least;
         let set = with_integers!(
             column,
-            values => where_true(values, |value| is_set(value.above(least).min(space))),
+            values => where_set(values, bits, |value| u32::clamped(value.above(least))),
             BooleanBuffer::new_unset(column.len())
         );
         column.nulls().map_or(set.clone(), |nulls| &set & nulls.inner())
     }
 
-    /// Replaces `codes` with those of `columns`, which have the types that it was made for.
-    pub fn encode(&self, columns: &[ArrayRef], rows: usize, codes: &mut Vec<u64>) {
-        codes.clear();
-        codes.resize(rows, 0);
-        if self.space == 0 {
-            return;
+    /// The codes of `columns`, which have the types that it was made for. `C` must hold the space.
+    pub fn encode<C: Code>(&self, columns: &[ArrayRef], rows: usize) -> Vec<C> {
+        assert!(C::clamped(self.space) < C::clamped(u64::MAX), "the codes are too narrow");
+        let (mut codes, mut space): (Option<Vec<C>>, _) = (None, 1);
+        for (digit, column) in self.digits.iter().zip(columns).filter(|_| self.space > 0) {
+            let [old_space, radix, unmatchable] =
+                [space, digit.radix(), space * digit.radix()].map(C::clamped);
+            let mut digits =
+                with_integers!(column, values => digit.of_rows(column, values), vec![radix; rows]);
+            for (digit, &code) in digits.iter_mut().zip(codes.as_deref().unwrap_or_default()) {
+                let matchable = (code < old_space) & (*digit < radix);
+                *digit = select_unpredictable(matchable, code.append(radix, *digit), unmatchable);
+            }
+            (codes, space) = (Some(digits), space * digit.radix());
         }
-        let mut space = 1;
-        for (digit, column) in self.digits.iter().zip(columns) {
-            let unmatchable = space * digit.radix();
-            with_integers!(
-                column,
-                values => digit.append(column, values, space, codes),
-                codes.fill(unmatchable)
-            );
-            space = unmatchable;
-        }
+        codes.unwrap_or_else(|| vec![C::clamped(0); rows])
     }
 }
 
@@ -179,15 +195,29 @@ impl Integer for i128 {
     }
 }
 
+/// The [`range`] of any array. `None` also if its values are not integers underneath.
+pub fn integer_range(array: &dyn Array) -> Option<(i128, i128)> {
+    with_integers!(array, values => range(array, values), None)
+}
+
+/// The least and the greatest of the `values` of `array`, unless all are NULL.
 pub fn range<T: Integer>(array: &dyn Array, values: &[T]) -> Option<(i128, i128)> {
-    fn extremes<T: Integer>(mut values: impl Iterator<Item = T>) -> Option<(i128, i128)> {
-        let first = values.next()?;
-        let (low, high) =
-            values.fold((first, first), |(low, high), it| (low.min(it), high.max(it)));
-        Some((low.into(), high.into()))
-    }
-    match array.nulls().filter(|nulls| nulls.null_count() > 0) {
-        None => extremes(values.iter().copied()),
-        Some(nulls) => extremes(nulls.valid_indices().map(|row| values[row])),
-    }
+    /// So many values are copied at a time, which keeps the copy in the first cache.
+    const CHUNK: usize = 1024;
+    let widen = |range: (T, T), values: &[T]| {
+        values.iter().fold(range, |(low, high), &it| (low.min(it), high.max(it)))
+    };
+    let (low, high) = match array.nulls().filter(|nulls| nulls.null_count() > 0) {
+        None => widen((*values.first()?, values[0]), values),
+        // A loop that skipped the NULLs would not be vectorised, so they get a true value instead.
+        Some(nulls) => {
+            let first = values[nulls.valid_indices().next()?];
+            values.chunks(CHUNK).enumerate().fold((first, first), |range, (at, chunk)| {
+                let mut filled = chunk.to_vec();
+                fill_nulls(&mut filled, &nulls.slice(at * CHUNK, chunk.len()), first);
+                widen(range, &filled)
+            })
+        }
+    };
+    Some((low.into(), high.into()))
 }

@@ -16,16 +16,20 @@ use arrow::compute::prep_null_mask_filter;
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
 use pivotwell_protocol::{JoinKind, Side};
+use pivotwell_runtime::bits::{set_offsets, where_true};
 
 use super::batches::Measured;
 use super::candidates::{Pairs, Search, Unmatched};
 use super::output::Sources;
+use super::search::{self, Index, Walk};
 use super::shape::Shape;
-use super::{JoinCounters, JoinTable, NO_ROW};
+use super::{JoinCounters, JoinTable, NO_ROW, first};
 
 pub enum Step {
     Rows(RecordBatch),
     Marks(RecordBatch),
+    /// Probe rows with their best match so far, which are the probe side of the next chunk.
+    Carried(RecordBatch),
     Busy,
     /// It needs [`Pass::feed`] or [`Pass::finish`].
     Hungry,
@@ -53,6 +57,9 @@ pub struct Pass {
     /// for all of it.
     build_matched: Option<BooleanBufferBuilder>,
     unmatched: Unmatched,
+    /// Set once the pass searches, instead of listing all rows of a key.
+    index: Option<Arc<Index>>,
+    unmatched_in_index: search::Unmatched,
     state: State,
 }
 
@@ -68,6 +75,8 @@ struct Matching {
     probe: Measured,
     keys: Vec<ArrayRef>,
     search: Search,
+    /// Takes the place of `search` if the pass has an index.
+    walk: Option<Walk>,
     candidates: Pairs,
     /// Kept if the probe side is preserved.
     matched: Option<Vec<bool>>,
@@ -110,6 +119,8 @@ impl Pass {
             batches_done,
             build_matched,
             unmatched,
+            index: None,
+            unmatched_in_index: Default::default(),
             state,
         }
     }
@@ -121,16 +132,25 @@ impl Pass {
         if shape.kind.preserves(Side::Build) { table.len() * bits_per_row / 8 } else { 0 }
     }
 
+    pub fn index_memory(&self) -> Option<usize> {
+        self.index.as_ref().map(|index| index.memory())
+    }
+
     /// Takes up a probe batch of at most `step_rows` rows.
-    pub fn feed(&mut self, batch: RecordBatch) -> Result<()> {
+    pub async fn feed(&mut self, batch: RecordBatch) -> Result<()> {
         let keys = self.shape.probe_keys.values(&batch)?;
         let hits = self.table.lookup(&keys, batch.num_rows())?;
-        self.feed_found(batch, keys, hits);
-        Ok(())
+        self.feed_found(batch, keys, hits).await
     }
 
     /// The same for a batch that has been looked up. Rows that are left out of `hits` match nothing.
-    pub fn feed_found(&mut self, batch: RecordBatch, keys: Vec<ArrayRef>, hits: Pairs) {
+    pub async fn feed_found(
+        &mut self,
+        batch: RecordBatch,
+        keys: Vec<ArrayRef>,
+        hits: Pairs,
+    ) -> Result<()> {
+        let walk = self.walk(&batch, &hits).await?;
         let (kind, rows) = (self.shape.kind, batch.num_rows());
         let earlier = self.chunk.matched.get(self.batches_done);
         let matched = kind.preserves(Side::Probe).then(|| match earlier {
@@ -143,9 +163,11 @@ impl Pass {
             probe: Measured::new(batch),
             keys,
             search: Search::default(),
+            walk,
             candidates: Pairs::default(),
             matched,
-            partners: (once_each && is_whole).then(|| vec![NO_ROW; rows]),
+            partners: (once_each && is_whole || self.shape.carrier.is_some())
+                .then(|| vec![NO_ROW; rows]),
             rows_counted: 0,
         });
         if !self.tests_pairs() {
@@ -153,11 +175,27 @@ impl Pass {
         }
         if self.tests_pairs() || (kind.yields_pairs() && matching.partners.is_none()) {
             match self.table.groups() {
+                Some(_) if matching.walk.is_some() => {}
                 Some(groups) => matching.search = Search::new(hits, groups),
                 None => matching.candidates = hits,
             }
         }
         self.state = State::Matching(matching);
+        Ok(())
+    }
+
+    /// `None` if every row of each hit's group is to be a candidate.
+    async fn walk(&mut self, batch: &RecordBatch, hits: &Pairs) -> Result<Option<Walk>> {
+        let (Some(searcher), Some(groups)) = (&self.shape.searcher, self.table.groups()) else {
+            return Ok(None);
+        };
+        let pairs = hits.build.iter().map(|&group| groups.span(group).len() as u64).sum();
+        if self.index.is_none() && pairs > 0 {
+            self.index = searcher.index(&self.table, hits, pairs).await?;
+        }
+        let Some(index) = self.index.clone() else { return Ok(None) };
+        self.counters.searched.fetch_add(pairs, Relaxed);
+        Walk::new(index, &searcher.condition, batch, hits).map(Some)
     }
 
     /// Learns that the probe side has ended.
@@ -211,7 +249,9 @@ impl Pass {
         self.count_probed(&mut matching, last_row as usize + 1);
         if self.tests_pairs() {
             self.counters.tested.fetch_add(pairs.len() as u64, Relaxed);
-            self.test(&matching, &mut pairs)?;
+            if !matching.walk.as_ref().is_some_and(Walk::is_exact) || self.table.is_mixed() {
+                self.test(&matching, &mut pairs)?;
+            }
             self.record(&mut matching, &pairs);
         }
         let yields = self.shape.kind.yields_pairs() && matching.partners.is_none();
@@ -227,7 +267,18 @@ impl Pass {
     fn more_candidates(&mut self, matching: &mut Matching) -> Pairs {
         let Some(groups) = self.table.groups() else { return Pairs::default() };
         let (search, limit) = (&mut matching.search, self.step_rows);
-        match (self.shape.kind.yields_pairs(), &matching.matched, &self.build_matched) {
+        let wanted = (self.shape.kind.yields_pairs(), &matching.matched, &self.build_matched);
+        if let Some(walk) = &mut matching.walk {
+            return match (&matching.partners, wanted) {
+                (Some(partners), _) => walk.until_first_matches(limit, partners),
+                (_, (false, Some(matched), _)) => walk.until_probe_matches(limit, matched),
+                (_, (false, _, Some(matched))) => {
+                    walk.until_build_matches(limit, matched, &mut self.unmatched_in_index)
+                }
+                _ => walk.every_pair(limit),
+            };
+        }
+        match wanted {
             (false, Some(matched), _) => search.until_probe_matches(groups, limit, matched),
             (false, _, Some(matched)) => {
                 search.until_build_matches(groups, limit, matched, &mut self.unmatched)
@@ -254,8 +305,14 @@ impl Pass {
 
     fn record(&mut self, matching: &mut Matching, matches: &Pairs) {
         if let Some(partners) = &mut matching.partners {
-            let pairs = matches.probe.iter().zip(&matches.build);
-            pairs.for_each(|(&probe, &build)| partners[probe as usize] = build);
+            let ranks = self.index.as_ref().and_then(|index| index.ranks.as_deref());
+            for (probe, build) in matches.iter() {
+                let known = partners[probe];
+                if ranks.is_none_or(|ranks| known == NO_ROW || ranks[build] < ranks[known as usize])
+                {
+                    partners[probe] = build as u32;
+                }
+            }
         } else if let Some(matched) = &mut matching.matched {
             matches.probe.iter().for_each(|&row| matched[row as usize] = true);
         }
@@ -277,8 +334,8 @@ impl Pass {
         self.count_probed(&mut matching, rows);
         self.batches_done += 1;
         let Some(matched) = matching.matched else { return State::Hungry };
-        let matched = BooleanBuffer::collect_bool(rows, |row| matched[row]);
-        if self.chunk.has_more {
+        let matched = where_true(&matched, |it| it);
+        if self.chunk.has_more && self.shape.carrier.is_none() {
             match self.chunk.matched.get_mut(self.batches_done - 1) {
                 Some(earlier) => *earlier = matched,
                 None => self.chunk.matched.push(matched),
@@ -304,19 +361,33 @@ impl Pass {
         let rows = verdicts.queue.take_batch(probe, &self.table.rows, self.step_rows);
         let sources = Sources {
             probe: probe.map(|probe| &probe.batch),
-            build: &self.table.rows.batch,
+            build: &self.table.rows,
             matched: Some(&verdicts.matched),
         };
         let step = match self.shape.marks.as_ref().filter(|_| probe.is_none()) {
             Some(marks) => Step::Marks(marks.gather(sources, &rows)?),
-            None => Step::Rows(self.shape.output.gather(sources, &rows)?),
+            None => self.output(sources, &rows)?,
         };
         self.state = State::Deciding(verdicts);
         Ok(step)
     }
 
+    fn output(&self, sources: Sources, rows: &Pairs) -> Result<Step> {
+        let Shape { carrier, searcher, output, .. } = &*self.shape;
+        let order = searcher.as_ref().and_then(|it| it.condition.first_by.as_deref());
+        let is_chunked = self.chunk.has_more || self.chunk.is_later;
+        let Some((carrier, order)) = carrier.as_ref().zip(order).filter(|_| is_chunked) else {
+            return output.gather(sources, rows).map(Step::Rows);
+        };
+        let carried = carrier.carry(order, sources, rows)?;
+        match self.chunk.has_more {
+            true => Ok(Step::Carried(carried)),
+            false => first::deliver(&carried, &output.schema).map(Step::Rows),
+        }
+    }
+
     fn sources<'a>(&'a self, matching: &'a Matching) -> Sources<'a> {
-        Sources { probe: Some(&matching.probe.batch), build: &self.table.rows.batch, matched: None }
+        Sources { probe: Some(&matching.probe.batch), build: &self.table.rows, matched: None }
     }
 }
 
@@ -324,8 +395,11 @@ impl Verdicts {
     fn refill(&mut self, limit: usize) {
         let (first, end) = (self.next_row, self.wanted.len());
         let rest = self.wanted.slice(first, end - first);
-        let mut rows = Vec::with_capacity(limit.min(rest.len()));
-        rows.extend(rest.set_indices_u32().take(limit).map(|row| row + first as u32));
+        let mut rows = match rest.len() <= limit {
+            true => set_offsets(&rest),
+            false => rest.set_indices_u32().take(limit).collect(),
+        };
+        rows.iter_mut().for_each(|row| *row += first as u32);
         self.next_row = rows.get(limit - 1).map_or(end, |&last| last as usize + 1);
         match self.probe {
             Some(_) => self.queue.probe = rows,

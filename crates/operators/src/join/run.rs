@@ -15,6 +15,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use futures::TryStreamExt;
 
 use super::batches::{Coalescer, MAX_BATCH_BYTES};
+use super::build_rows::BuildRowsBuilder;
 use super::collector::Collector;
 use super::keys::KeyColumns;
 use super::pass::{Chunk, Pass, Step};
@@ -64,6 +65,10 @@ struct Current {
     excess: Option<RecordBatch>,
     /// It keeps the files alive.
     part: Option<(Part, Collector)>,
+    /// The part of the reservation that is for the table's search index.
+    index_bytes: usize,
+    /// Takes the probe rows for the next chunk, if they carry their best match so far.
+    carried: Option<Splitter>,
 }
 
 impl Run {
@@ -114,8 +119,19 @@ impl Run {
                     }
                 }
                 Step::Busy => {}
-                Step::Hungry => current.feed(self.step_rows).await?,
-                Step::Done => self.end_pass(),
+                Step::Carried(batch) => {
+                    current.carried.iter_mut().try_for_each(|it| it.push(&batch))?
+                }
+                Step::Hungry => {
+                    current.feed(self.step_rows).await?;
+                    if let Some(held) =
+                        current.pass.index_memory().filter(|_| current.part.is_some())
+                    {
+                        let reserved = std::mem::replace(&mut current.index_bytes, held);
+                        self.reservation.resize(self.reservation.size() - reserved + held);
+                    }
+                }
+                Step::Done => self.end_pass()?,
             }
         }
     }
@@ -125,8 +141,7 @@ impl Run {
         let (part, mut build, mut chunk) = match work {
             Work::Shared(table) => {
                 let probe = self.join.probe.execute(0, self.context.clone())?;
-                self.begin_pass(table, Chunk::default(), probe, None);
-                return Ok(());
+                return self.begin_pass(table, Chunk::default(), probe, None);
             }
             Work::Part(part) => {
                 let filter =
@@ -136,21 +151,22 @@ impl Run {
             }
             Work::Chunks(rest) => *rest,
         };
-        let rows = build.fill(&self.reservation).await?;
+        let mut rows = BuildRowsBuilder::new(self.join.build.schema(), &shape.build_keys.positions);
+        let for_index =
+            |rows: &RecordBatch| shape.searcher.as_ref().map_or(0, |it| it.memory_needed(rows));
+        build.fill(&mut rows, &self.reservation, for_index).await?;
         chunk.has_more = !build.is_drained();
         if chunk.has_more && part.divisible {
             return self.divide(part, rows, build).await;
         }
-        let schema = self.join.build.schema();
-        let table = JoinTable::from_chunks(schema, shape.build_keys.clone(), rows).await?;
+        let table = JoinTable::from_chunks(shape.build_keys.clone(), rows).await?;
         let probe_bits = match &part.probe {
             Input::Disk(file) if chunk.has_more || chunk.is_later => file.rows / 8,
             _ => 0,
         };
         self.reservation.resize(table.memory().0 as usize + probe_bits);
         let probe = part.probe.open(&self.context)?;
-        self.begin_pass(Arc::new(table), chunk, probe, Some((part, build)));
-        Ok(())
+        self.begin_pass(Arc::new(table), chunk, probe, Some((part, build)))
     }
 
     fn begin_pass(
@@ -159,34 +175,49 @@ impl Run {
         chunk: Chunk,
         probe: SendableRecordBatchStream,
         part: Option<(Part, Collector)>,
-    ) {
+    ) -> Result<()> {
         let JoinExec { shape, counters, .. } = &self.join;
-        self.reservation.grow(Pass::memory_needed(shape, &table));
+        let searcher = shape.searcher.as_ref().filter(|it| part.is_some() && it.may_index(&table));
+        let index_bytes = searcher.map_or(0, |it| it.memory_needed(&*table.rows));
+        self.reservation.grow(Pass::memory_needed(shape, &table) + index_bytes);
+        let carried = shape.carrier.as_ref().filter(|_| chunk.has_more).map(|carrier| {
+            let no_keys = KeyColumns::new(&[], pivotwell_protocol::Side::Probe, &carrier.schema)?;
+            self.splitter(carrier.schema.clone(), &no_keys, 0)
+        });
+        let carried = carried.transpose()?;
         let pass = Pass::new(shape.clone(), table, counters.clone(), self.step_rows, chunk);
-        self.current = Some(Current { pass, probe, excess: None, part });
+        self.current = Some(Current { pass, probe, excess: None, part, index_bytes, carried });
+        Ok(())
     }
 
-    fn end_pass(&mut self) {
-        if let Some(Current { pass, part: Some((part, build)), .. }) = self.current.take()
+    fn end_pass(&mut self) -> Result<()> {
+        if let Some(Current { pass, part: Some((mut part, build)), carried, .. }) =
+            self.current.take()
             && pass.chunk.has_more
         {
+            if let Some(file) =
+                carried.map(Splitter::finish).transpose()?.and_then(|mut it| it.pop())
+            {
+                part.probe = Input::Disk(file);
+            }
             let chunk = Chunk { is_later: true, ..pass.chunk };
             self.waiting.push(Work::Chunks(Box::new((part, build, chunk))));
         }
         self.reservation.free();
+        Ok(())
     }
 
     /// Writes out a part, of whose build rows `held` are in memory and the `rest` still to come.
     async fn divide(
         &mut self,
         part: Part,
-        held: Vec<RecordBatch>,
+        held: BuildRowsBuilder,
         mut rest: Collector,
     ) -> Result<()> {
         let (shape, level) = (self.join.shape.clone(), part.level + 1);
         let mut builds = self.splitter(self.join.build.schema(), &shape.build_keys, level)?;
-        for batch in held {
-            builds.push(&batch)?;
+        for batch in held.into_chunks()? {
+            builds.push(&batch?)?;
             self.pace.tick().await;
         }
         self.reservation.resize(BUFFER_BYTES);
@@ -241,9 +272,9 @@ impl Current {
         match batch {
             Some(batch) if batch.num_rows() > step_rows => {
                 self.excess = Some(batch.slice(step_rows, batch.num_rows() - step_rows));
-                self.pass.feed(batch.slice(0, step_rows))
+                self.pass.feed(batch.slice(0, step_rows)).await
             }
-            Some(batch) => self.pass.feed(batch),
+            Some(batch) => self.pass.feed(batch).await,
             None => {
                 self.pass.finish();
                 Ok(())

@@ -8,8 +8,10 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::utils::collect_columns;
 use pivotwell_protocol::{ColumnId, Join, JoinKind, Side};
 
+use super::first::Carrier;
 use super::keys::KeyColumns;
 use super::output::{Origin, Projection};
+use super::search::Searcher;
 
 pub struct Shape {
     pub kind: JoinKind,
@@ -18,6 +20,10 @@ pub struct Shape {
     pub residual: Option<Residual>,
     pub output: Projection,
     pub marks: Option<Projection>,
+    /// Set if the residual may be searched.
+    pub searcher: Option<Arc<Searcher>>,
+    /// Set if a probe row keeps only its first match.
+    pub carrier: Option<Carrier>,
 }
 
 pub struct Residual {
@@ -54,7 +60,17 @@ impl Shape {
             residual: residual.map(|predicate| sides.residual(predicate)).transpose()?,
             output: output.collect::<Result<_>>()?,
             marks: marks.transpose()?,
+            searcher: None,
+            carrier: None,
         })
+    }
+
+    pub fn search_by(&mut self, searcher: Option<Arc<Searcher>>, probe: &Schema, build: SchemaRef) {
+        if searcher.as_ref().is_some_and(|it| it.condition.first_by.is_some()) {
+            let pair = Sides { probe, build: &build }.places().into_iter().collect();
+            self.carrier = Some(Carrier::new(pair, build));
+        }
+        self.searcher = searcher;
     }
 
     /// Whether this task has a use for build rows that match nothing.
@@ -95,14 +111,19 @@ impl Sides<'_> {
         }
     }
 
-    fn residual(&self, predicate: Arc<dyn PhysicalExpr>) -> Result<Residual> {
+    /// All columns of the probe side, then all of the build side.
+    fn places(&self) -> Vec<(Field, Origin)> {
         let places = |side, schema: &Schema| {
             let fields = schema.fields().iter().enumerate();
             fields.map(|(at, field)| (Field::clone(field), Origin::Column(side, at))).collect()
         };
         let places: [Vec<_>; 2] =
             [places(Side::Probe, self.probe), places(Side::Build, self.build)];
-        let places = places.concat();
+        places.concat()
+    }
+
+    fn residual(&self, predicate: Arc<dyn PhysicalExpr>) -> Result<Residual> {
+        let places = self.places();
         let read = collect_columns(&predicate);
         for column in &read {
             if places.get(column.index()).is_none_or(|(field, _)| field.name() != column.name()) {

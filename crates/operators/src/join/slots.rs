@@ -3,132 +3,152 @@
 //! There are three layouts, by how thinly the codes are spread. A lookup handles a whole batch in
 //! loops whose loads do not depend on each other, so that their cache misses overlap.
 
+use std::hint::select_unpredictable;
+
+use pivotwell_runtime::bits::{set_offsets, where_true};
+use pivotwell_runtime::gather::gather_32;
+use pivotwell_runtime::prefetch::{AHEAD, prefetch};
+
 use super::NO_ROW;
-use super::candidates::{Pairs, rows_where};
+use super::candidates::Pairs;
+
+/// The codes of a direct or ranked table are looked up as 32 bits.
+const MOST_DENSE_CODES: u64 = 1 << 31;
 
 pub enum Slots {
-    /// A slot for every code, and a last one that stays empty.
-    Direct(Vec<u32>),
-    /// A bit for every code, and a slot for every bit that is set.
-    Ranked(Ranks, Vec<u32>),
+    Dense(DenseSlots),
     Hashed(Buckets),
 }
 
 impl Slots {
+    pub fn memory(&self) -> usize {
+        match self {
+            Self::Dense(DenseSlots { ranks, slots }) => {
+                ranks.as_ref().map_or(0, |it| size_of_val(&it.0[..])) + size_of_val(&slots[..])
+            }
+            Self::Hashed(buckets) => size_of_val(&buckets.buckets[..]),
+        }
+    }
+}
+
+/// A *direct* table has a slot for every code. A *ranked* one has a bit for every code, and a slot
+/// for every bit that is set. Both end with an empty slot, for the code that matches nothing.
+pub struct DenseSlots {
+    ranks: Option<Ranks>,
+    slots: Vec<u32>,
+}
+
+impl DenseSlots {
     /// Whether to give each of `space` codes a slot.
     pub fn suits_direct(space: u64, rows: usize) -> bool {
         space <= allowance(rows, 4, 1 << 16)
     }
 
-    /// Whether to give each of `space` codes a bit.
+    /// Whether to give each of `space` codes a bit. A thin bitmap must stay in the cache: beyond it,
+    /// each row misses three times as it is built, where a hashed one misses once.
     pub fn suits_ranked(space: u64, rows: usize) -> bool {
-        space <= allowance(rows, 64, 1 << 21)
+        space <= allowance(rows, 64, 1 << 21).min((16 * rows as u64).max(1 << 23))
     }
 
     pub fn direct(space: u64) -> Self {
-        Self::Direct(vec![NO_ROW; space as usize + 1])
+        Self { ranks: None, slots: vec![NO_ROW; space as usize + 1] }
     }
 
     pub fn ranked(mut ranks: Ranks) -> Self {
         let mut count = 0;
-        for word in &mut ranks.0 {
-            word.before = count;
-            count += word.bits.count_ones();
+        for [bits, before] in &mut ranks.0 {
+            *before = count;
+            count += bits.count_ones();
         }
-        Self::Ranked(ranks, vec![NO_ROW; count as usize])
+        Self { ranks: Some(ranks), slots: vec![NO_ROW; count as usize + 1] }
     }
 
-    /// Adds rows from `first_row` on, all but those whose code is `skipped`, and appends to
-    /// `groups` the first row that had each one's code.
-    pub fn insert(&mut self, codes: &[u64], skipped: u64, first_row: u32, groups: &mut Vec<u32>) {
-        let rows = codes.iter().copied().zip(first_row..);
-        let claim = |slot: &mut u32, row: u32| {
-            *slot = row.min(*slot);
-            *slot
+    pub fn is_ranked(&self) -> bool {
+        self.ranks.is_some()
+    }
+
+    /// Adds rows from `first_row` on. Returns the first row that had each one's code, or [`NO_ROW`]
+    /// for the code that matches nothing.
+    pub fn insert(&mut self, codes: Vec<u32>, first_row: u32) -> Vec<u32> {
+        let mut places = match &self.ranks {
+            Some(ranks) => ranks.ranks_of(&codes),
+            None => codes,
         };
-        match self {
-            Self::Direct(slots) => groups.extend(rows.map(|(code, row)| {
-                if code == skipped { NO_ROW } else { claim(&mut slots[code as usize], row) }
-            })),
-            Self::Ranked(ranks, slots) => {
-                let words: Vec<RankWord> = codes.iter().map(|&code| ranks.word(code)).collect();
-                groups.extend(rows.zip(words).map(|((code, row), word)| match word.has(code) {
-                    true => claim(&mut slots[word.rank(code) as usize], row),
-                    false => NO_ROW,
-                }));
-            }
-            Self::Hashed(buckets) => buckets.insert(codes, skipped, first_row, groups),
+        let (last, slots) = (self.slots.len() as u32 - 1, &mut self.slots[..]);
+        // The loop is short and has no branch on a row, so its cache misses overlap.
+        for (place, row) in places.iter_mut().zip(first_row..) {
+            let slot = &mut slots[*place as usize];
+            *slot = select_unpredictable(*place == last, NO_ROW, row).min(*slot);
+            *place = *slot;
         }
+        places
     }
 
     /// The position of each code that is here, with the first row that had it.
-    pub fn find(&self, codes: &[u64]) -> Pairs {
-        match self {
-            Self::Direct(slots) => {
-                Pairs::of_found(codes.iter().map(|&code| slots[code as usize]).collect())
-            }
-            Self::Ranked(ranks, slots) => {
-                let words: Vec<RankWord> = codes.iter().map(|&code| ranks.word(code)).collect();
-                let probe = rows_where(words.iter().zip(codes).map(|(word, &it)| word.has(it)));
-                let rank = |&at: &u32| words[at as usize].rank(codes[at as usize]);
-                let mut build: Vec<u32> = probe.iter().map(rank).collect();
-                build.iter_mut().for_each(|slot| *slot = slots[*slot as usize]);
-                Pairs { probe, build }
-            }
-            Self::Hashed(buckets) => Pairs::of_found(buckets.find(codes)),
-        }
-    }
-
-    pub fn memory(&self) -> usize {
-        match self {
-            Self::Direct(slots) => size_of_val(&slots[..]),
-            Self::Ranked(ranks, slots) => size_of_val(&ranks.0[..]) + size_of_val(&slots[..]),
-            Self::Hashed(buckets) => size_of_val(&buckets.buckets[..]),
-        }
+    pub fn find(&self, codes: Vec<u32>) -> Pairs {
+        let Some(ranks) = &self.ranks else {
+            return Pairs::of_found(gather_32(&self.slots, &codes));
+        };
+        let (probe, ranks) = ranks.find(codes);
+        Pairs { probe, build: gather_32(&self.slots, &ranks) }
     }
 }
 
 /// So many for each row, or more for a table that stays in the cache anyway.
 fn allowance(rows: usize, per_row: u64, small: u64) -> u64 {
     let rows = rows as u64;
-    (rows * per_row).max(small.min(rows * per_row * 256))
+    (rows * per_row).max(small.min(rows * per_row * 256)).min(MOST_DENSE_CODES)
 }
 
 /// A bitmap of codes that can also count the bits before any one of them.
-pub struct Ranks(Vec<RankWord>);
-
-#[derive(Clone, Copy, Default)]
-struct RankWord {
-    bits: u32,
-    before: u32,
-}
+/// Each word of 32 bits is followed by the count of those that are set before it.
+pub struct Ranks(Vec<[u32; 2]>);
 
 impl Ranks {
     pub fn new(space: u64) -> Self {
-        Self(vec![RankWord::default(); space as usize / 32 + 1])
+        Self(vec![[0; 2]; space as usize / 32 + 1])
     }
 
-    pub fn add(&mut self, codes: &[u64], skipped: u64) {
+    pub fn add(&mut self, codes: &[u32], skipped: u32) {
+        let words = &mut self.0[..];
         for &code in codes {
-            self.0[(code / 32) as usize].bits |= u32::from(code != skipped) << (code % 32);
+            words[(code / 32) as usize][0] |= u32::from(code != skipped) << (code % 32);
         }
     }
 
-    #[inline(always)]
-    fn word(&self, code: u64) -> RankWord {
-        self.0[(code / 32) as usize]
-    }
-}
-
-impl RankWord {
-    #[inline(always)]
-    fn has(self, code: u64) -> bool {
-        self.bits >> (code % 32) & 1 == 1
+    /// The positions of the `codes` that are here, and their ranks.
+    fn find(&self, mut codes: Vec<u32>) -> (Vec<u32>, Vec<u32>) {
+        let mut bits = self.bits_up_to(&codes);
+        let found = set_offsets(&where_true(&bits, |bits| bits >> 31 == 1));
+        if found.len() < codes.len() {
+            (codes, bits) = (gather_32(&codes, &found), gather_32(&bits, &found));
+        }
+        (found, self.count(&codes, &bits))
     }
 
-    #[inline(always)]
-    fn rank(self, code: u64) -> u32 {
-        self.before + (self.bits & ((1 << (code % 32)) - 1)).count_ones()
+    /// How many codes that are here come before each of `codes`.
+    fn ranks_of(&self, codes: &[u32]) -> Vec<u32> {
+        self.count(codes, &self.bits_up_to(codes))
+    }
+
+    /// Each code's word, shifted so that the code's own bit is the highest.
+    fn bits_up_to(&self, codes: &[u32]) -> Vec<u32> {
+        let mut bits = self.halves(codes, 0);
+        bits.iter_mut().zip(codes).for_each(|(bits, code)| *bits <<= !code % 32);
+        bits
+    }
+
+    fn count(&self, codes: &[u32], bits_up_to: &[u32]) -> Vec<u32> {
+        let mut ranks = self.halves(codes, 1);
+        for (rank, bits) in ranks.iter_mut().zip(bits_up_to) {
+            *rank += (bits << 1).count_ones();
+        }
+        ranks
+    }
+
+    fn halves(&self, codes: &[u32], half: u32) -> Vec<u32> {
+        let positions: Vec<_> = codes.iter().map(|code| code / 32 * 2 + half).collect();
+        gather_32(self.0.as_flattened(), &positions)
     }
 }
 
@@ -147,9 +167,6 @@ struct Bucket([u64; 4]);
 /// Its row bits name no row.
 const EMPTY: u64 = u64::MAX;
 
-/// How many buckets are fetched ahead of their use.
-const AHEAD: usize = 64;
-
 impl Buckets {
     pub fn new(rows: usize) -> Self {
         let count = (rows / 2).max((rows * 2).min(1 << 14)) + 1;
@@ -162,13 +179,20 @@ impl Buckets {
         space.leading_zeros() >= row_bits(rows)
     }
 
-    fn insert(&mut self, codes: &[u64], skipped: u64, first_row: u32, groups: &mut Vec<u32>) {
-        for (block, first_row) in codes.chunks(AHEAD).zip((first_row..).step_by(AHEAD)) {
-            let homes = self.fetch_homes(block);
-            groups.extend(block.iter().zip(homes).zip(first_row..).map(|((&code, home), row)| {
-                if code == skipped { NO_ROW } else { self.claim(home, code << self.row_bits, row) }
-            }));
+    /// Like [`DenseSlots::insert`]. The code that matches nothing is `skipped`.
+    pub fn insert(&mut self, codes: &[u64], skipped: u64, first_row: u32) -> Vec<u32> {
+        let mut groups = vec![NO_ROW; codes.len()];
+        let (homes, row_bits) = (self.homes(codes), self.row_bits);
+        let places = homes.iter().zip(&homes[AHEAD..]);
+        for (at, ((&code, group), (&home, &later))) in
+            codes.iter().zip(&mut groups).zip(places).enumerate()
+        {
+            prefetch(&self.buckets, later as usize);
+            if code != skipped {
+                *group = self.claim(home as usize, code << row_bits, first_row + at as u32);
+            }
         }
+        groups
     }
 
     #[inline(always)]
@@ -188,39 +212,53 @@ impl Buckets {
         }
     }
 
-    fn find(&self, codes: &[u64]) -> Vec<u32> {
-        let mut found = Vec::with_capacity(codes.len());
-        for block in codes.chunks(AHEAD) {
-            let homes = self.fetch_homes(block);
-            let search = |(&code, home): (&u64, usize)| self.search(home, code << self.row_bits);
-            found.extend(block.iter().zip(homes).map(search));
+    /// The first round looks in each code's home, and has no branch. The few codes that may have
+    /// overflowed go on together, a bucket each round.
+    pub fn find(&self, codes: &[u64]) -> Pairs {
+        let (mut homes, mut found) = (self.homes(codes), vec![NO_ROW; codes.len()]);
+        let (mut open, mut count) = (vec![0; codes.len()], 0);
+        let places = homes.iter().zip(&homes[AHEAD..]);
+        for (at, ((&code, found), (&home, &later))) in
+            codes.iter().zip(&mut found).zip(places).enumerate()
+        {
+            prefetch(&self.buckets, later as usize);
+            open[count] = at as u32;
+            count += usize::from(!self.search(home, code, found));
         }
-        found
-    }
-
-    #[inline(always)]
-    fn search(&self, mut position: usize, tag: u64) -> u32 {
-        loop {
-            let bucket = &self.buckets[position];
-            let nearest = bucket.nearest(tag);
-            let hit = nearest < self.rows;
-            // One branch that is nearly always taken, rather than one on whether it hit.
-            if bucket.0[3] | u64::from(hit).wrapping_neg() == EMPTY {
-                return std::hint::select_unpredictable(hit, nearest as u32, NO_ROW);
+        open.truncate(count);
+        while !open.is_empty() {
+            for &at in &open {
+                let home = &mut homes[at as usize];
+                *home = self.after(*home as usize) as u32;
+                prefetch(&self.buckets, *home as usize);
             }
-            position = self.after(position);
+            open.retain(|&at| {
+                !self.search(homes[at as usize], codes[at as usize], &mut found[at as usize])
+            });
         }
+        Pairs::of_found(found)
     }
 
+    /// Looks in one bucket, and returns whether that settles what is `found`.
     #[inline(always)]
-    fn fetch_homes(&self, block: &[u64]) -> [usize; AHEAD] {
-        let mut homes = [0; AHEAD];
-        for (home, &code) in homes.iter_mut().zip(block) {
+    fn search(&self, position: u32, code: u64, found: &mut u32) -> bool {
+        let bucket = &self.buckets[position as usize];
+        let nearest = bucket.nearest(code << self.row_bits);
+        let hit = nearest < self.rows;
+        *found = select_unpredictable(hit, nearest as u32, NO_ROW);
+        hit | (bucket.0[3] == EMPTY)
+    }
+
+    /// The first bucket of each code, and [`AHEAD`] more.
+    fn homes(&self, codes: &[u64]) -> Vec<u32> {
+        let (mut homes, count) =
+            (Vec::with_capacity(codes.len() + AHEAD), self.buckets.len() as u32);
+        homes.extend(codes.iter().map(|&code| {
             let mixed = code.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let mixed = (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93);
-            *home = ((u128::from(mixed) * self.buckets.len() as u128) >> 64) as usize;
-            prefetch(&self.buckets[*home]);
-        }
+            let mixed = ((mixed ^ (mixed >> 32)) as u32).wrapping_mul(0x6659_fd93);
+            ((u64::from(mixed) * u64::from(count)) >> 32) as u32
+        }));
+        homes.extend([0; AHEAD]);
         homes
     }
 
@@ -240,16 +278,4 @@ impl Bucket {
 
 fn row_bits(rows: usize) -> u32 {
     usize::BITS - rows.leading_zeros()
-}
-
-#[inline(always)]
-pub(crate) fn prefetch<T: Copy>(place: &T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect but on the cache.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(place).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    std::hint::black_box(*place);
 }

@@ -12,6 +12,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Int32Type, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply;
+use pivotwell_runtime::narrow;
 
 /// `op` adds, subtracts or multiplies.
 pub(super) fn compute(
@@ -32,10 +33,11 @@ pub(super) fn compute(
 
 /// Integers of 32 or 64 bits as the digits of decimals.
 pub fn widen(integers: &ArrayRef, result: &DataType) -> ArrayRef {
-    let wide: Decimal128Array = match integers.as_primitive_opt::<Int32Type>() {
-        Some(integers) => integers.unary(i128::from),
-        None => integers.as_primitive::<Int64Type>().unary(i128::from),
+    let digits = match integers.as_primitive_opt::<Int32Type>() {
+        Some(integers) => narrow::widen(integers.values()),
+        None => narrow::widen(integers.as_primitive::<Int64Type>().values()),
     };
+    let wide = Decimal128Array::new(digits.into(), integers.nulls().cloned());
     Arc::new(wide.with_data_type(result.clone()))
 }
 

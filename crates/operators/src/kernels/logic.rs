@@ -29,7 +29,12 @@ pub(super) fn guard(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> 
         .then(|| (kernel, vec![pair.left().clone(), pair.right().clone()]))
 }
 
-fn can_fail(part: &Expr, input: &Schema) -> bool {
+/// Whether `expr` is sure to raise no error, whatever its rows.
+pub fn never_fails(expr: &Expr, input: &Schema) -> bool {
+    expr.exists(|part| Ok(can_fail(part, input))).is_ok_and(|can| !can)
+}
+
+pub(super) fn can_fail(part: &Expr, input: &Schema) -> bool {
     if let Some(pair) = part.downcast_ref::<BinaryExpr>() {
         return !pair.op().is_logic_operator() && !compares(pair);
     }

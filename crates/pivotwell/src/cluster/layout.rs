@@ -23,7 +23,10 @@ pub struct Description {
     pub sql: String,
     pub flight: String,
     pub http: String,
-    /// Coordinators come first.
+    /// Of the first gateway.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway: Option<String>,
+    /// Coordinators come first, and then gateways.
     pub nodes: Vec<Node>,
 }
 
@@ -54,6 +57,7 @@ pub struct Listeners {
 #[display(rename_all = "lowercase")]
 pub enum Role {
     Coordinator,
+    Gateway,
     Worker,
 }
 
@@ -86,6 +90,15 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
         (0..flags.coordinators.get()).map(|number| coordinator(flags, dir, number, ports));
     let mut nodes = coordinators.collect::<Result<Vec<_>>>()?;
     let for_workers = nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(",");
+    let servers = nodes.iter().filter_map(|node| Some(node.listeners.as_ref()?.sql.as_str()));
+    let servers = servers.collect::<Vec<_>>().join(",");
+    for number in 0..flags.gateways {
+        let address = port_after(flags, 3 * flags.coordinators.get() + number, ports)?;
+        let own =
+            [("--sql", for_clients(flags, &address.to_string())), ("--server", servers.clone())];
+        nodes.push(node(flags, dir, Role::Gateway, number, address, &own)?);
+    }
+    let gateway = nodes.iter().find(|it| it.role == Role::Gateway).map(|it| it.address.clone());
 
     let workers = flags.workers.get();
     let slots = flags.worker_slots.map_or((cores().get() / workers).max(1), usize::from);
@@ -107,7 +120,13 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
         nodes.push(node(flags, dir, Role::Worker, number, address, &own)?);
     }
     let listeners = nodes[0].listeners.clone().context("a cluster has no coordinator")?;
-    Ok(Description { sql: listeners.sql, flight: listeners.flight, http: listeners.http, nodes })
+    Ok(Description {
+        sql: listeners.sql,
+        flight: listeners.flight,
+        http: listeners.http,
+        gateway,
+        nodes,
+    })
 }
 
 /// Each takes the three ports after the last one's, where they are free.
@@ -116,11 +135,7 @@ fn coordinator(flags: &Flags, dir: &Path, number: usize, ports: &mut Ports) -> R
         0 => ports.reserve(flags.port).with_context(|| {
             format!("port {} is taken: give another --port, or 0 for any free one", flags.port)
         }),
-        distance => {
-            let wanted = u16::try_from(usize::from(flags.port) + distance).ok();
-            let wanted = wanted.filter(|_| flags.port != 0).unwrap_or(0);
-            ports.reserve(wanted).or_else(|_| ports.reserve(0)).context("no port is free")
-        }
+        distance => port_after(flags, distance, ports),
     };
     let [sql, flight, http] = [port(0)?, port(1)?, port(2)?].map(|address| address.to_string());
     let for_workers = ports.reserve(0).context("no port is free")?;
@@ -134,6 +149,13 @@ fn coordinator(flags: &Flags, dir: &Path, number: usize, ports: &mut Ports) -> R
     ];
     let node = node(flags, dir, Role::Coordinator, number, for_workers, &own)?;
     Ok(Node { listeners: Some(Listeners { sql, flight, http }), ..node })
+}
+
+/// The port at this distance from `--port`, or else any.
+fn port_after(flags: &Flags, distance: usize, ports: &mut Ports) -> Result<SocketAddr> {
+    let wanted = u16::try_from(usize::from(flags.port) + distance).ok();
+    let wanted = wanted.filter(|_| flags.port != 0).unwrap_or(0);
+    ports.reserve(wanted).or_else(|_| ports.reserve(0)).context("no port is free")
 }
 
 /// Any account can read a process's arguments, so a URL with a password goes into a file.
@@ -172,16 +194,20 @@ fn node(
         all_flags.extend(flags.listeners.spelled_out()?);
         all_flags.extend(flags.operations.spelled_out());
     }
-    all_flags.push(("--dir", text(&dir)?));
-    for path in &flags.allow_path {
-        let is_url = path.to_string_lossy().contains("://");
-        let path = if is_url { path.clone() } else { std::path::absolute(path)? };
-        all_flags.push(("--allow-path", text(&path)?));
+    if role == Role::Gateway {
+        all_flags.extend(flags.listeners.tls.spelled_out()?);
+    } else {
+        all_flags.push(("--dir", text(&dir)?));
+        for path in &flags.allow_path {
+            let is_url = path.to_string_lossy().contains("://");
+            let path = if is_url { path.clone() } else { std::path::absolute(path)? };
+            all_flags.push(("--allow-path", text(&path)?));
+        }
+        for path in own_files::reserved() {
+            all_flags.push(("--reserve", text(&path)?));
+        }
+        all_flags.push(("--certificates", text(&cluster_dir.join(super::CERTIFICATES))?));
     }
-    for path in own_files::reserved() {
-        all_flags.push(("--reserve", text(&path)?));
-    }
-    all_flags.push(("--certificates", text(&cluster_dir.join(super::CERTIFICATES))?));
     all_flags.push(("--log", flags.log.log.clone()));
     all_flags.push(("--log-format", flags.log.log_format.to_string()));
     let mut command = vec![text(&std::env::current_exe()?)?, role.to_string()];

@@ -12,6 +12,7 @@ use anyhow::{Result, anyhow};
 use arrow_flight::utils::flight_data_to_arrow_batch;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
+use pivotwell_coordinator::peers::draining;
 use pivotwell_protocol::{Checkpoint, Error, SqlState, causes};
 use pivotwell_server::flight::contract::{
     INTERRUPT, Position, ResultId, error_in, notice_in, page_end,
@@ -290,8 +291,12 @@ impl Journey {
     ) -> Result<Vec<Server>, Trouble> {
         ctrl_c::check()
             .map_err(|error| fatal(if self.sent { Error::cancelled() } else { error }))?;
-        self.sent = true;
-        let info = link.start(sql).await?;
+        let was_sent = std::mem::replace(&mut self.sent, true);
+        let started = link.start(sql).await;
+        if started.as_ref().is_err_and(|status| error_in(status) == Some(draining())) {
+            self.sent = was_sent;
+        }
+        let info = started?;
         let Some(ticket) = info.endpoint.iter().find_map(|it| it.ticket.as_ref()) else {
             self.notice = notice_in(&info);
             return Ok(Vec::new());

@@ -1,7 +1,7 @@
 //! A connection to one coordinator.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,20 +16,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use pivotwell_coordinator::listener::is_local;
+use pivotwell_listener::{Dialled, dial};
 use pivotwell_server::flight::ALPN;
 use pivotwell_server::flight::contract::{
     BETWEEN_TOKEN_AND_SESSION, Position, SESSION_HEADER, TRANSACTION_HEADER, USER_HEADER,
 };
-use pivotwell_transport::certificates::crypto_for_clients;
 use prost::Message;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tokio_stream::wrappers::WatchStream;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
@@ -205,12 +198,13 @@ impl Link {
     }
 }
 
-/// A password never leaves this machine unencrypted, nor goes to a server that is not verified.
+/// Once it has used TLS, it does so whenever it reconnects.
 async fn open(
     host: String,
     port: u16,
     authority: Option<PathBuf>,
     uses_tls: Arc<AtomicBool>,
+<<<<<<< main
     bytes_heard: Arc<AtomicU64>,
 ) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
     let socket = TcpStream::connect((&*host, port)).await?;
@@ -244,4 +238,40 @@ fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
         .with_no_client_auth();
     config.alpn_protocols = vec![ALPN.into()];
     Ok(Arc::new(config).into())
+||||||| base
+) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
+    let socket = TcpStream::connect((&*host, port)).await?;
+    socket.set_nodelay(true)?;
+    if !uses_tls.load(Relaxed) && is_local(socket.peer_addr()?.ip()) {
+        return Ok(TokioIo::new(Either::Left(socket)));
+    }
+    uses_tls.store(true, Relaxed);
+    let name = ServerName::try_from(host).map_err(io::Error::other)?;
+    let connector = connector(authority.as_deref()).map_err(io::Error::other)?;
+    let secured = connector.connect(name, socket).await;
+    let secured = secured.map_err(|cause| io::Error::other(format!("TLS failed: {cause}")))?;
+    Ok(TokioIo::new(Either::Right(secured)))
+}
+
+fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
+    let trusted = match authority {
+        Some(file) => CertificateDer::pem_file_iter(file)
+            .and_then(Iterator::collect)
+            .map_err(|cause| anyhow::anyhow!("could not read {}: {cause}", file.display()))?,
+        None => rustls_native_certs::load_native_certs().certs,
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(trusted);
+    let mut config = ClientConfig::builder_with_provider(crypto_for_clients())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![ALPN.into()];
+    Ok(Arc::new(config).into())
+=======
+) -> io::Result<TokioIo<Dialled>> {
+    let socket = dial(&host, port, uses_tls.load(Relaxed), authority.as_deref(), ALPN).await?;
+    uses_tls.fetch_or(matches!(socket, Either::Right(_)), Relaxed);
+    Ok(TokioIo::new(socket))
+>>>>>>> growth
 }

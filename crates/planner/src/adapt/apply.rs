@@ -107,7 +107,7 @@ impl Planner {
         match plan {
             Plan::Source(source) => match (source.stage, &source.origin) {
                 (Some(stage), _) => (0, self.stages[stage.index()].slices_left),
-                (None, Origin::Table(scan)) => (0, scan.extents.len()),
+                (None, Origin::Table(scan)) => (0, scan.rows.extent().row_groups),
                 (None, Origin::Sealed { parts, .. }) => {
                     (0, parts.iter().map(|part| part.outputs.len()).sum())
                 }

@@ -3,18 +3,19 @@
 //! It only chooses when and which. Each pivot is made by the same code, under the same rules and
 //! bounds, as when the counts call for it.
 
-use pivotwell_protocol::{JoinId, PivotKind, Settings, StageId, Strategy};
+use pivotwell_protocol::{ColumnId, JoinId, JoinStrategy, PivotKind, Settings, StageId, Strategy};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::allowance::FREE_CHANGES;
 use super::consult::Place;
-use super::{Pivot, Review, Situation, reorder, resize, strategy, swap};
+use super::{Pivot, Review, Situation, in_place, reorder, resize, strategy, swap};
 use crate::graph::Set;
 use crate::legality;
 use crate::plan::{Join, ScanId};
 use crate::planner::Planner;
+use crate::slicing::CutLimits;
 
 const REASON: &str = "pivot_chaos chose this moment";
 
@@ -40,6 +41,11 @@ enum Question {
     Insists,
     Relays,
     Samples,
+    FetchesLate,
+    CutsOnDemand,
+    Searches,
+    Diverts,
+    SplitsByKey,
 }
 
 impl Chaos {
@@ -72,14 +78,40 @@ impl Chaos {
         self.draws(Question::Insists, join.0, 0.4)
     }
 
+    /// Whether a join searches its residual, however few rows its keys have.
+    pub fn searches(&self, join: JoinId) -> bool {
+        self.draws(Question::Searches, join.0, 0.6)
+    }
+
+    /// Whether groups by this key are finished where they are scanned, however few of them can be.
+    pub fn diverts(&self, key: ColumnId) -> bool {
+        self.draws(Question::Diverts, key.0, 0.6)
+    }
+
+    /// Whether a join's hot buckets are split by key, however little their other keys cost.
+    pub fn splits_by_key(&self, join: JoinId) -> bool {
+        self.draws(Question::SplitsByKey, join.0, 0.6)
+    }
+
     /// Whether a stage reads through relays that would not pay.
     pub fn relays(&self, stage: StageId) -> bool {
         self.draws(Question::Relays, stage.0, 0.2)
     }
 
+    /// Perhaps has a scan cut a slice or two at a time, however short it is.
+    pub fn cut_limits(&self, stage: StageId) -> Option<CutLimits> {
+        self.draws(Question::CutsOnDemand, stage.0, 0.5)
+            .then_some(CutLimits { files: 2, slices: 2 })
+    }
+
     /// Whether a scan is sampled again through its runtime filters, however short it is.
     pub fn samples(&self, scan: ScanId) -> bool {
         self.draws(Question::Samples, scan.0 as u32, 0.3)
+    }
+
+    /// Whether the columns of a scan are fetched as late as they can be, however narrow they are.
+    pub fn fetches_late(&self, scan: ScanId) -> bool {
+        self.draws(Question::FetchesLate, scan.0 as u32, 0.25)
     }
 }
 
@@ -108,6 +140,10 @@ impl Planner {
         let (join, trigger) = (place.join, situation.about_build(place.join, REASON.into()));
         let (mut address, seed) = (place.address.clone(), random.random());
         let pivot = match choice {
+            Choice::Strategy(Strategy::InPlace) => in_place::to_in_place(&situation, join, trigger),
+            Choice::Strategy(_) if join.strategy == Strategy::InPlace => {
+                Some(in_place::to_shuffle(&situation, join, trigger))
+            }
             Choice::Strategy(Strategy::Shuffle) => {
                 Some(strategy::refuse(&situation, join, trigger.reason))
             }
@@ -154,6 +190,16 @@ fn choices(situation: &Situation<'_>, join: &Join) -> impl Iterator<Item = Choic
             choices.extend([Choice::Strategy(Strategy::Broadcast); 3])
         }
         Strategy::Shuffle => {}
+        Strategy::InPlace => choices.push(Choice::Strategy(Strategy::Shuffle)),
+    }
+    // Whoever forces a broadcast or a shuffle means to test exchanges, which a join in place has none of.
+    let is_free =
+        matches!(situation.settings.join_strategy, JoinStrategy::Auto | JoinStrategy::InPlace);
+    if join.strategy == Strategy::Shuffle
+        && is_free
+        && in_place::may_return_to_tables(situation, join)
+    {
+        choices.extend([Choice::Strategy(Strategy::InPlace); 2]);
     }
     choices.extend(swap::may_swap(situation, join).then_some(Choice::Swap));
     choices.extend((!join.history.resized).then_some(Choice::Resize));

@@ -38,6 +38,10 @@ pub struct Address {
 }
 
 impl Address {
+    pub fn of_plan(index: usize) -> Self {
+        Self { path: vec![index], filter_levels: 0 }
+    }
+
     pub fn path(&self, with_filters: bool) -> &[usize] {
         &self.path[..self.path.len() - if with_filters { self.filter_levels } else { 0 }]
     }
@@ -48,6 +52,7 @@ pub struct Place<'a> {
     pub join: &'a Join,
     pub needed: Columns,
     pub filters: Vec<ExprId>,
+    pub order_worth: f64,
 }
 
 impl Place<'_> {
@@ -135,11 +140,10 @@ impl Planner {
     /// Every join, each before those below it. The result's come before the shared subplans'.
     pub(crate) fn places(&self) -> Vec<Place<'_>> {
         let roots = self.plans.iter().zip(self.needed_of_roots()).enumerate();
-        let at = |index| Address { path: vec![index], filter_levels: 0 };
         let mut pending: Vec<_> =
-            roots.map(|(index, root)| (at(index), Vec::new(), root)).collect();
+            roots.map(|(index, root)| (Address::of_plan(index), Vec::new(), 0.0, root)).collect();
         let mut places = Vec::new();
-        while let Some((mut address, mut filters, (plan, needed))) = pending.pop() {
+        while let Some((mut address, mut filters, order_worth, (plan, needed))) = pending.pop() {
             self.estimates.effort.spend(10 + needed.len());
             let below =
                 plan.children().into_iter().zip(self.estimates.needed_of_children(plan, &needed));
@@ -160,13 +164,14 @@ impl Planner {
             pending.extend(below.enumerate().map(|(at, child)| {
                 let path = [&address.path[..], &[at]].concat();
                 let filter_levels = passed.as_ref().map_or(0, |_| address.filter_levels + 1);
-                (Address { path, filter_levels }, passed.clone().unwrap_or_default(), child)
+                let worth = self.situation().order_worth_below(plan, at, &needed, order_worth);
+                (Address { path, filter_levels }, passed.clone().unwrap_or_default(), worth, child)
             }));
             if let Plan::Join(join) = plan {
                 if !legality::may_move(join, &self.estimates) {
                     (address.filter_levels, filters) = Default::default();
                 }
-                places.push(Place { address, join, needed, filters });
+                places.push(Place { address, join, needed, filters, order_worth });
             }
         }
         places
@@ -190,7 +195,8 @@ impl Planner {
         }
         if self.estimates.effort.is_spent() {
             self.postpone(review);
-        } else if review.is_some() {
+        } else if let Some(review) = review {
+            self.add_fetches(&review.trigger);
             (self.considered, self.postponed) = (self.join_estimates(), None);
         }
     }
@@ -214,7 +220,7 @@ impl Planner {
         gates: &mut BTreeMap<JoinId, Gate>,
     ) -> bool {
         let (situation, mut passed, mut proposal) = (self.situation(), Vec::new(), None);
-        for Place { address, join, needed, filters } in self.places() {
+        for Place { address, join, needed, filters, order_worth } in self.places() {
             let gate = gates.get(&join.id).copied();
             let review = review.as_deref();
             let undecided = !join.history.weighed && join.build.sealed_parts().is_some();
@@ -222,6 +228,7 @@ impl Planner {
                 join,
                 needed: &needed,
                 filters: &filters,
+                order_worth,
                 review: review.filter(|it| it.joins.contains(&join.id)).map(|it| &it.trigger),
                 heads_graph: review.is_some_and(|it| it.heads_graph(join.id)),
                 decides: undecided && (gate.is_some() || !self.awaits_probe_side(join, &needed)),
@@ -254,7 +261,10 @@ impl Planner {
         if let Some(review) = review {
             review.heads.remove(&join);
             // No count has come since, so nothing could justify changing back.
-            if matches!(pivot.kind, PivotKind::ShuffleToBroadcast | PivotKind::BroadcastToShuffle) {
+            use PivotKind::*;
+            if let ShuffleToBroadcast | BroadcastToShuffle | ShuffleToInPlace | InPlaceToShuffle =
+                pivot.kind
+            {
                 review.joins.remove(&join);
             }
         }

@@ -13,10 +13,12 @@
 //! No rule can repeat without end. Either it uses up something in the join's
 //! [`History`](crate::plan::History), or it is paid for from the [`Allowance`].
 
+mod algorithm;
 mod allowance;
 mod apply;
 mod chaos;
 mod consult;
+mod in_place;
 mod prune;
 mod reorder;
 mod resize;
@@ -30,15 +32,15 @@ mod tests;
 
 pub use allowance::Allowance;
 pub use chaos::Chaos;
-pub use consult::{Gate, Review};
+pub use consult::{Address, Gate, Review};
 use pivotwell_protocol::{BroadcastId, ExchangeId, ExprId, JoinId, PivotKind, Settings, StageId};
 use reorder::Scope;
 pub use reorder::cheapest_order;
-pub use resize::{fewest_slices, is_straggler};
+pub use resize::{explodes, fewest_slices, is_straggler};
 use runtime_filter::Narrowing;
-pub use runtime_filter::{FEWEST_ROWS_SCANNED, may_yet_filter};
+pub use runtime_filter::{FEWEST_ROWS_SCANNED, cost_of_filter, has_too_many_keys, may_yet_filter};
 pub use skew::rejoined;
-pub use strategy::{cheaper_strategy, refuse};
+pub use strategy::{cheapest_strategy, refuse};
 
 use crate::checkpoint::Trigger;
 use crate::cost::{self, Costs};
@@ -52,17 +54,21 @@ type Rule = fn(&Situation<'_>, &Site<'_>) -> Option<Pivot>;
 /// The first that answers wins. A better order comes before all that only tunes the present one.
 const RULES: &[Rule] = &[
     prune::prune,
+    in_place::must_shuffle,
     reorder::reorder,
     strategy::too_large_to_broadcast,
+    in_place::shuffle_instead,
+    in_place::in_place_instead,
     strategy::cheaper,
     runtime_filter::runtime_filter,
+    swap::swap_waiting_sides,
     swap::swap_sealed_sides,
     skew::split_skew,
     resize::resize,
 ];
 
 /// What is still asked of a query that has used up its [`Effort`](crate::effort::Effort).
-const RULES_FOR_MEMORY: &[Rule] = &[strategy::too_large_to_broadcast];
+const RULES_FOR_MEMORY: &[Rule] = &[in_place::must_shuffle, strategy::too_large_to_broadcast];
 
 /// All that a rule may know.
 #[derive(Clone, Copy)]
@@ -89,6 +95,8 @@ pub struct Site<'a> {
     pub needed: &'a Columns,
     /// The conditions right above it that could be tested further down.
     pub filters: &'a [ExprId],
+    /// What the joins in place above it would have to pay if its rows lost their order, as in a shuffle.
+    pub order_worth: f64,
     /// Set if the estimates have changed since it was last weighed.
     pub review: Option<&'a Trigger>,
     /// It is the top of a join graph, whose order is under review.
@@ -125,7 +133,12 @@ pub struct Pivot {
 }
 
 impl Pivot {
-    fn new(kind: PivotKind, join: &Join, trigger: Trigger, replacement: impl Into<Plan>) -> Self {
+    pub fn new(
+        kind: PivotKind,
+        join: &Join,
+        trigger: Trigger,
+        replacement: impl Into<Plan>,
+    ) -> Self {
         Self {
             kind,
             trigger,
@@ -185,13 +198,20 @@ impl Situation<'_> {
     /// What it costs to halt `stages`: their uncommitted work, and a moment in which all slots idle.
     fn price_of_halting(&self, stages: impl IntoIterator<Item = StageId>) -> f64 {
         let slots = self.costs.slots();
-        let lost = stages.into_iter().map(|id| self.stage(id).uncommitted_work(slots));
+        let lost = stages
+            .into_iter()
+            .map(|id| self.stage(id).uncommitted_work(slots) + self.price_of_leaving_in_place(id));
         lost.reduce(|a, b| a + b).map_or(0.0, |lost| lost + cost::RESTART * slots as f64)
     }
 
     /// A trigger about the size of a join's build side, against what was first expected of it.
     fn about_build(&self, join: &Join, reason: String) -> Trigger {
-        let observed = self.estimates.committed(&join.build);
+        let observed = strategy::measured(self.estimates, join);
+        // The user wrote no such join, and would take its counts for those of one that they did.
+        let reason = match self.estimates.fetched_table(join) {
+            Some(table) => format!("in the fetch of columns from {}, {reason}", table.name),
+            None => reason,
+        };
         Trigger { reason, estimated: join.expected_build, observed }
     }
 }

@@ -23,7 +23,7 @@ use crate::checkpoint::Trigger;
 use crate::cost::{self, WORTHWHILE};
 use crate::graph::{Graph, Set};
 use crate::legality;
-use crate::order::{Search, Tree};
+use crate::order::Search;
 use crate::plan::{Columns, Filling, Join, Origin, Plan, Source};
 
 /// Before any join has begun, the old order has nothing to be said for it.
@@ -199,12 +199,7 @@ fn through(
 
     let mut candidates = Vec::new();
     if let Some((Ordered { plan, after, changed, .. }, true)) = opened(whole) {
-        let mut gives_up = Vec::new();
-        Plan::Filling(Box::new(filling.clone())).visit(&mut |node| {
-            if let Plan::Filling(inner) = node {
-                gives_up.push(inner.exchange);
-            }
-        });
+        let gives_up = Plan::Filling(Box::new(filling.clone())).fillings();
         let saving = finishing - after - inputs(&with(whole));
         candidates.push(Candidate { plan, changed, gives_up, stake, saving });
     }
@@ -289,18 +284,23 @@ fn order(
     let whole = Join { probe: rejoined(&root.probe), build: rejoined(&root.build), ..root.clone() };
     let graph = Graph::new(&whole, situation.estimates).with_filters(scope.filters);
     let search = Search::new(&graph, situation.costs, scope.needed);
-    let (current, tree) = (search.current(), search.best(bias)?);
+    let tree = search.best(bias)?;
     let changed = graph.placed.iter().filter_map(|old| {
         let sides = tree.get(&(old.probe | old.build)).copied();
         let flipped = sides == Some((old.build, old.probe));
         let Join { id, account, .. } = *old.join;
         let flips_back = flipped && situation.has_swapped(old.join);
         let moved = Changed { id, account, flipped, flips_back, running: false };
-        (sides != Some((old.probe, old.build))).then_some(moved)
+        let comes_to_intersect =
+            !old.join.intersects && search.intersects(&tree, old.probe | old.build);
+        (sides != Some((old.probe, old.build)) || comes_to_intersect).then_some(moved)
     });
     let changed: Vec<_> = changed.collect();
-    let cost = |tree: &Tree| search.cost(tree) - search.unavoidable();
-    let mut plan = if changed.is_empty() { scope.filtered(root) } else { search.plan(&tree) };
+    // The costs assume that a condition on one input is tested before that input is joined.
+    let mut alone = graph.predicates.iter().filter(|it| it.needs.is_power_of_two());
+    let tests_late = alone.any(|it| graph.inputs[it.needs.ilog2() as usize].attachment.is_none());
+    let mut plan =
+        if changed.is_empty() && !tests_late { scope.filtered(root) } else { search.plan(&tree) };
     // A side that was being written as a build side, and now drives, need not be.
     plan.rewrite(&mut |node| match node {
         Plan::Join(join) if changed.iter().any(|it| it.id == join.id) => {
@@ -308,13 +308,15 @@ fn order(
         }
         _ => {}
     });
-    Some(Ordered { plan, before: cost(&current), after: cost(&tree), changed })
+    let [before, after] =
+        [search.current_cost(), search.cost(&tree)].map(|cost| cost - search.unavoidable());
+    Some(Ordered { plan, before, after, changed })
 }
 
 fn joins_cost(situation: &Situation<'_>, root: &Join, needed: &Columns) -> f64 {
     let graph = Graph::new(root, situation.estimates);
     let search = Search::new(&graph, situation.costs, needed);
-    search.cost(&search.current()) - search.unavoidable()
+    search.current_cost() - search.unavoidable()
 }
 
 /// What it costs to produce the inputs of the graph under `root`, whatever their order.

@@ -4,7 +4,7 @@
 //! is the one case left: a join that makes far more rows than it was given, in a slice that would
 //! run on alone, or for whose end the client would have to wait.
 
-use pivotwell_protocol::{Layout, PivotKind, Side, StageId, Strategy};
+use pivotwell_protocol::{Counts, Layout, PivotKind, Side, StageId, Strategy};
 
 use super::{Pivot, Site, Situation, strategy};
 use crate::checkpoint::Trigger;
@@ -32,11 +32,18 @@ pub fn fewest_slices(source: &Source, costs: &Costs) -> usize {
     source.fan_out.map_or(1, |_| SLICES_A_SLOT * costs.slots().min(MOST_SLOTS_FOR_FAN_OUT))
 }
 
+/// Whether a slice's joins have made many rows, and far more than they were given.
+pub fn explodes(counts: &Counts) -> bool {
+    counts
+        .joins
+        .iter()
+        .any(|join| join.made().0 > MANY_ROWS.max(FAN_OUT * counts.joins[0].taken().0))
+}
+
 /// If `slice` holds the stage up, the position of the join step that makes most of its rows.
 pub fn is_straggler(stage: &Launched, slice: usize, costs: &Costs) -> Option<usize> {
     let (counts, whole) = stage.forecast.of_slice(slice)?;
-    let (step, join) = counts.joins.iter().enumerate().max_by_key(|(_, join)| join.made())?;
-    let explodes = join.made().0 > MANY_ROWS.max(FAN_OUT * counts.joins[0].taken().0);
+    let (step, _) = counts.joins.iter().enumerate().max_by_key(|(_, join)| join.made())?;
     let divisible =
         stage.cut != Cut::Whole && stage.portions[slice].rows >= 2.0 && stage.slices_left < FINEST;
     let alone = whole.work() - stage.forecast.counted_in(slice);
@@ -45,7 +52,7 @@ pub fn is_straggler(stage: &Launched, slice: usize, costs: &Costs) -> Option<usi
     let withholds = stage.fragment.sink.layout == Layout::Result
         && counts.written.0 > MANY_ROWS
         && whole.written > 2.0 * counts.written.0 as f64;
-    (explodes && divisible && (alone > SPEED_UP * spread || withholds)).then_some(step)
+    (explodes(counts) && divisible && (alone > SPEED_UP * spread || withholds)).then_some(step)
 }
 
 pub fn resize(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {

@@ -17,13 +17,20 @@ use crate::cost::{self, Costs, MOST_PASSING};
 use crate::estimates::{Domain, Estimates, Scans};
 use crate::legality;
 use crate::plan::{Filling, Join, Origin, Plan, Scan, ScanId, Source, other};
-use crate::slicing::rows_of;
 
 /// Keys that fill a range may rule out whole row groups, so such a filter pays sooner.
 const MOST_PASSING_A_RANGE: f64 = 0.8;
+/// Testing a row against a range costs about a fortieth of storing it.
+const MOST_OF_A_TESTED_RANGE: f64 = 0.9;
+/// For a mere range of keys, a probe side waits only for a build side that scans this share of its own rows.
+const LONGEST_WAIT_FOR_A_RANGE: f64 = 0.1;
 pub const FEWEST_ROWS_SCANNED: f64 = 50_000.0;
 /// Nanoseconds for a worker to take one key into its filter.
 const COST_OF_A_KEY: f64 = 16.0;
+const KEY_BYTES: f64 = 8.0;
+/// A filter that costs less than this share of its scan is sent even if other filters are expected to
+/// leave it nothing to drop. Their estimates multiply, and a sample counts only the filters that were sent.
+const NEGLIGIBLE_SHARE_OF_A_SCAN: f64 = 0.001;
 
 /// What would become of a row that a filter drops, the cheapest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,7 +151,7 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
     let fate = match (join.strategy, join.keys.len()) {
         (Strategy::Shuffle, _) => Fate::Stored,
         (Strategy::Broadcast, 1) => Fate::LookedUp,
-        (Strategy::Broadcast, _) => Fate::Joined,
+        (Strategy::Broadcast | Strategy::InPlace, _) => Fate::Joined,
     };
     let mut courier = Courier {
         situation,
@@ -178,15 +185,27 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
 
 /// Whether the build side may yet become a filter, for all that it has committed so far.
 pub fn may_yet_filter(estimates: &Estimates, costs: &Costs, join: &Join) -> bool {
-    let rows = estimates.committed(&join.build).rows;
+    let rows = estimates.committed(&join.build).rows.0 as f64;
+    let is_filtered = |node: &Plan| matches!(node, Plan::Source(Source { origin: Origin::Table(scan), .. }) if !scan.filters.is_empty());
+    let is_range_worth_the_wait = || {
+        let [probe, build] = [&join.probe, &join.build].map(|it| estimates.rows_to_scan(it));
+        join.build.any(&is_filtered) && build < LONGEST_WAIT_FOR_A_RANGE * probe
+    };
     let mut keys = join.keys.iter();
     keys.any(|key| {
-        legality::may_filter_probe(join, key) && !too_many(estimates, costs, key.build, rows)
+        legality::may_filter_probe(join, key)
+            && (!has_too_many_keys(estimates, costs, key.build, rows) || is_range_worth_the_wait())
     })
 }
 
-fn too_many(estimates: &Estimates, costs: &Costs, key: ColumnId, rows: Rows) -> bool {
-    rows.0 as f64 * estimates.width(&[key]) > costs.broadcast_limit.0 as f64
+pub fn has_too_many_keys(estimates: &Estimates, costs: &Costs, key: ColumnId, rows: f64) -> bool {
+    rows * estimates.width(&[key]) > costs.broadcast_limit.0 as f64
+}
+
+/// What it costs the workers that have `scanned` rows to read, to make a filter of so many `keys` first.
+pub fn cost_of_filter(costs: &Costs, keys: f64, scanned: f64) -> f64 {
+    let waiting = costs.slots().min(costs.widest(scanned * cost::STORED_ROW));
+    (keys * COST_OF_A_KEY + costs.passed_on(keys, KEY_BYTES)) * waiting as f64
 }
 
 fn filter_on<'a>(estimates: &Estimates, key: ColumnId, side: &'a [Blocks]) -> Offer<'a> {
@@ -234,7 +253,7 @@ impl Courier<'_> {
                 if !scan.is_copied || above.has_split =>
             {
                 let taken = self.offer_keys(offer, scan, column, above.fate)
-                    || self.offer_span(offer, scan, column);
+                    || self.offer_span(offer, scan, column, above.fate);
                 offer
                     .tables
                     .extend(taken.then(|| estimates.tables[scan.table.index()].name.clone()));
@@ -330,6 +349,13 @@ impl Courier<'_> {
             if distorts && above.can_fail {
                 continue;
             }
+            // In place, the keys of the probe rows filter the build side already. And a stage that is
+            // running would not learn of the filter.
+            let is_fetched = side == Side::Build && join.strategy == Strategy::InPlace;
+            let is_key = || join.keys.iter().any(|key| key.build == column);
+            if is_fetched && (is_key() || !join.probe.driving_stages().is_empty()) {
+                continue;
+            }
             let stored = side == Side::Build || join.strategy == Strategy::Shuffle;
             let fate = above.fate.max(if stored { Fate::Stored } else { Fate::Joined });
             let plan = if side == Side::Probe { &mut join.probe } else { &mut join.build };
@@ -365,16 +391,25 @@ impl Courier<'_> {
         let dropped = 1.0 - (least + expected) / 2.0;
         let fills_range = 2.0 * offer.distinct > offer.span.room();
         let most = if fills_range { MOST_PASSING_A_RANGE } else { MOST_PASSING };
-        let saved = if least > most { 0.0 } else { rows * dropped * fate.nanoseconds() };
+        // The scan's other columns are not decoded for a row that the filter drops.
+        let others = scan.fields.iter().map(|field| &field.1).filter(|&&other| other != column);
+        let width = self.situation.estimates.width(others);
+        let decoding = cost::scan(1.0, width) - cost::scan(1.0, 0.0);
+        let sending = if fate == Fate::Stored {
+            self.situation.costs.sent(1.0, KEY_BYTES + width)
+        } else {
+            0.0
+        };
         let scanned = self.situation.estimates.table_rows[scan.table.index()] * scan.share;
-        let waiting = self
-            .situation
-            .costs
-            .slots()
-            .min(self.situation.costs.widest(scanned * cost::STORED_ROW));
-        let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
-        if too_many(self.situation.estimates, self.situation.costs, offer.key, offer.rows)
-            || (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.insists
+        let negligible = NEGLIGIBLE_SHARE_OF_A_SCAN * cost::scan(scanned, width);
+        let saved = rows * dropped * (fate.nanoseconds() + decoding + sending);
+        let saved = if least > most { 0.0 } else { saved.max(negligible) };
+        let keys = offer.rows.0 as f64;
+        let cost = cost_of_filter(self.situation.costs, keys, scanned);
+        // A fetch of late columns was planned for this filter, and each key passes exactly one row.
+        let is_fetch = self.situation.estimates.is_row_position(column);
+        if has_too_many_keys(self.situation.estimates, self.situation.costs, offer.key, keys)
+            || (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.insists && !is_fetch
         {
             return false;
         }
@@ -389,24 +424,37 @@ impl Courier<'_> {
         self.narrowings.push(Narrowing::Rows {
             scan: scan.id,
             share: expected,
-            unchecked: Some(rows),
+            unchecked: (!is_fetch).then_some(rows),
         });
         true
     }
 
-    /// Keys that are too many to send may still rule out row groups, which costs the workers nothing.
-    fn offer_span(&mut self, offer: &Offer<'_>, scan: &mut Scan, column: ColumnId) -> bool {
-        let pair = (column, offer.key);
+    /// Keys that are too many to send still have a range. It may rule out row groups, which costs the
+    /// workers nothing, or single rows, which is worth a comparison if they would be stored.
+    fn offer_span(
+        &mut self,
+        offer: &Offer<'_>,
+        scan: &mut Scan,
+        column: ColumnId,
+        fate: Fate,
+    ) -> bool {
+        let (estimates, pair) = (self.situation.estimates, (column, offer.key));
         if scan.spans.contains_key(&pair) {
             return false;
         }
-        let before = rows_of(&self.situation.estimates.sift(scan).0) as f64;
+        let before = estimates.sift(scan).len() as f64;
+        let inside = estimates.share_of_range(scan, column, offer.span);
         scan.spans.insert(pair, offer.span);
-        let left = rows_of(&self.situation.estimates.sift(scan).0) as f64 / before.max(1.0);
-        let pays = left <= MOST_PASSING_A_RANGE
+        let left = estimates.sift(scan).len() as f64 / before.max(1.0);
+        let skips = left <= MOST_PASSING_A_RANGE;
+        let drops = fate == Fate::Stored && inside <= MOST_OF_A_TESTED_RANGE;
+        let pays = (skips || drops || self.insists && inside < 1.0)
             && (before >= FEWEST_ROWS_SCANNED || self.situation.chaos.is_some());
         if pays {
-            self.narrowings.push(Narrowing::Rows { scan: scan.id, share: left, unchecked: None });
+            // Under skew, a small part of the range can have most of the rows.
+            let unchecked = (!skips).then(|| estimates.scan_rows(scan.id) * scan.share);
+            let share = if skips { left } else { inside };
+            self.narrowings.push(Narrowing::Rows { scan: scan.id, share, unchecked });
         } else {
             scan.spans.remove(&pair);
         }

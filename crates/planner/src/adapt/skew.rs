@@ -2,7 +2,10 @@
 //!
 //! Rows match only within a bucket, so a join of any kind is the union of its joins over disjoint
 //! sets of buckets. The hot ones become a join of their own, whose larger side is divided among
-//! tasks and whose smaller side each task reads whole.
+//! tasks and whose smaller side each task reads whole. In a large cluster that is too much to read, and
+//! they are split [by key](by_key).
+
+mod by_key;
 
 use std::ops::Range;
 
@@ -11,7 +14,7 @@ use pivotwell_protocol::{BUCKETS, Blocks, Bytes, PivotKind, Rows, Side, Size};
 use super::{Pivot, Site, Situation};
 use crate::checkpoint::Trigger;
 use crate::cost::SMALLEST_TASK;
-use crate::estimates::{Estimates, in_buckets, restricted, selected_buckets};
+use crate::estimates::{Estimates, buckets_besides, in_buckets, restricted, selected_buckets};
 use crate::legality;
 use crate::plan::{Join, Plan, Role};
 
@@ -27,6 +30,10 @@ struct Bucket {
     build: Size,
     work: f64,
     multiplies: bool,
+    /// Its build side is the larger, and is to be divided in the place of its probe side.
+    flips: bool,
+    /// Set if only these keys are to be divided.
+    keys: Option<by_key::HotKeys>,
 }
 
 pub fn split_skew(
@@ -50,13 +57,15 @@ pub fn split_skew(
         _ => 0,
     };
     hot.truncate(hot.iter().take_while(|bucket| bucket.work > too_much).count().max(forced));
+    by_key::choose(situation, join, &mut hot, too_much);
     let hottest = hot.first()?;
+    let how = if hottest.keys.is_some() { " by key" } else { "" };
 
     let size = hottest.probe + hottest.build;
     let even = |all: u64| all / u64::from(BUCKETS);
     let trigger = Trigger {
         reason: format!(
-            "one bucket has {} of the {} rows of both sides; {} are split",
+            "one bucket has {} of the {} rows of both sides; {} are split{how}",
             size.rows,
             whole.rows,
             hot.len()
@@ -101,7 +110,14 @@ fn outstanding_buckets(
             } else {
                 0.0
             };
+            // Marks would fix the place of a join that multiplies, which may yet need a better one.
+            let stays = pairs > 0.0 && join.kind.preserves(Side::Probe);
             Bucket {
+                flips: legality::may_flip(join, estimates)
+                    && !legality::keeps_first_match(join, estimates)
+                    && !stays
+                    && work(build) > work(probe),
+                keys: None,
                 number,
                 probe,
                 build,
@@ -140,26 +156,23 @@ fn divided(
         }
     };
     let mut parts = Vec::new();
-    for flip in [false, true] {
-        let chosen = hot.iter().filter(|bucket| {
-            // Marks would fix the place of a join that multiplies, which may yet need a better one.
-            let stays = bucket.multiplies && join.kind.preserves(Side::Probe);
-            flip == (legality::may_flip(join, estimates)
-                && !stays
-                && work(bucket.build) > work(bucket.probe))
-        });
-        let buckets: Vec<_> = chosen.map(|bucket| bucket.number..bucket.number + 1).collect();
-        if !buckets.is_empty() {
-            let mut part = part(Role::Hot, &buckets);
-            if flip {
-                part.flip();
-            }
-            parts.push(part);
+    for (flips, is_by_key) in [(false, true), (true, true), (false, false), (true, false)] {
+        let chosen = || hot.iter().filter(|it| (it.flips, it.keys.is_some()) == (flips, is_by_key));
+        let buckets: Vec<_> = chosen().map(|bucket| bucket.number..bucket.number + 1).collect();
+        if buckets.is_empty() {
+            continue;
+        }
+        let mut part = part(Role::Hot, &buckets);
+        if flips {
+            part.flip();
+        }
+        match is_by_key {
+            true => parts.extend(by_key::divided(part, chosen(), estimates)),
+            false => parts.push(part),
         }
     }
-    let starts = [0].into_iter().chain(hot.iter().map(|bucket| bucket.number + 1));
-    let between = starts.zip(hot.iter().map(|bucket| bucket.number).chain([BUCKETS]));
-    parts.push(part(Role::Cold, &between.map(|(start, end)| start..end).collect::<Vec<_>>()));
+    let numbers: Vec<_> = hot.iter().map(|bucket| bucket.number).collect();
+    parts.push(part(Role::Cold, &buckets_besides(&numbers)));
     Plan::Union(parts.into_iter().map(|part| Plan::Join(Box::new(part))).collect())
 }
 
@@ -173,9 +186,11 @@ fn work(size: Size) -> f64 {
 pub fn rejoined(plan: &Plan) -> Plan {
     let branches =
         if let Plan::Union(inputs) = plan { &inputs[..] } else { std::slice::from_ref(plan) };
-    // Marks tie a part to the join that reads them, and so keep its siblings apart too.
+    // Marks tie a part to the join that reads them, and so keep its siblings apart too. The parts of a
+    // split by key share their buckets, so their sides cannot simply be added up.
+    let is_fixed = |part: &Join| part.marks.is_some() || part.history.is_split_by_key;
     let is_tied = |id| {
-        branches.iter().any(|it| matches!(it, Plan::Join(part) if part.id == id && (part.marks.is_some() || !it.stages().is_empty())))
+        branches.iter().any(|it| matches!(it, Plan::Join(part) if part.id == id && (is_fixed(part) || !it.stages().is_empty())))
     };
     let is_part = |join: &Join| matches!(join.role, Role::Hot | Role::Cold) && !is_tied(join.id);
     let (mut wholes, mut others) = (Vec::<Join>::new(), Vec::new());

@@ -13,7 +13,27 @@ use crate::estimates::Estimates;
 use crate::legality;
 use crate::plan::{Columns, Join, Role};
 
-pub fn cheaper_strategy(
+/// For a join that has not begun.
+pub fn cheapest_strategy(
+    estimates: &Estimates,
+    costs: &Costs,
+    join: &Join,
+    needed: &Columns,
+) -> Strategy {
+    let is_best_in_place = legality::may_join_in_place(join, estimates) && {
+        let [probe, build] = [Side::Probe, Side::Build].map(|it| estimates.input(join, it, needed));
+        let (_, to_beat) = costs.best(probe, build, true, join.kind.preserves(Side::Build));
+        estimates.cost_in_place(costs, join, needed, to_beat).is_some()
+    };
+    if is_best_in_place {
+        Strategy::InPlace
+    } else {
+        cheaper_strategy(estimates, costs, join, needed)
+    }
+}
+
+/// A broadcast or a shuffle.
+fn cheaper_strategy(
     estimates: &Estimates,
     costs: &Costs,
     join: &Join,
@@ -63,13 +83,19 @@ pub fn cheaper(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
 }
 
 /// Nothing has been spent on either strategy, so the present one gets no benefit of the doubt.
-fn at_sealing(situation: &Situation<'_>, &Site { join, needed, .. }: &Site<'_>) -> Option<Pivot> {
+fn at_sealing(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
+    let &Site { join, needed, order_worth, .. } = site;
     let fixed = !situation.settings.adaptive && join.role == Role::Written;
     if fixed || situation.chaos.is_some_and(|chaos| chaos.defers(join.id)) {
         return None;
     }
     let cheaper = || cheaper_strategy(situation.estimates, situation.costs, join, needed);
-    let (to, why) = if may_broadcast(situation, join) && cheaper() == Strategy::Broadcast {
+    let keeps_order = || {
+        let cost = cost_of_strategy(situation, site, join);
+        order_worth > 0.0 && cost(Strategy::Broadcast) < cost(Strategy::Shuffle)
+    };
+    let pays = || cheaper() == Strategy::Broadcast || keeps_order();
+    let (to, why) = if may_broadcast(situation, join) && pays() {
         (Strategy::Broadcast, "small enough to broadcast")
     } else {
         (Strategy::Shuffle, "so its copies would cost more than a shuffle")
@@ -83,7 +109,7 @@ fn at_sealing(situation: &Situation<'_>, &Site { join, needed, .. }: &Site<'_>) 
 
 /// Weighs finishing the join as it is against halting it, and finishing it the other way.
 fn on_review(situation: &Situation<'_>, site: &Site<'_>, trigger: &Trigger) -> Option<Pivot> {
-    let (join, estimates) = (site.join, situation.estimates);
+    let join = site.join;
     let to = match join.strategy {
         Strategy::Broadcast if !join.keys.is_empty() && !join.intersects => Strategy::Shuffle,
         Strategy::Shuffle if may_broadcast(situation, join) => Strategy::Broadcast,
@@ -93,15 +119,28 @@ fn on_review(situation: &Situation<'_>, site: &Site<'_>, trigger: &Trigger) -> O
         return None;
     }
     let rest = situation.halted_join(join);
-    let [probe, build] =
-        [Side::Probe, Side::Build].map(|side| estimates.input(&rest, side, site.needed));
-    let marked = join.kind.preserves(Side::Build);
-    let cost = |strategy| situation.costs.join(strategy, probe, build, marked);
+    let cost = cost_of_strategy(situation, site, &rest);
     let reason = format!("{}, so a {to} costs less for the rest", trigger.reason);
     let pivot = change(situation, rest, to, Trigger { reason, ..trigger.clone() });
     let price = situation.price_of_halting(&join.probe.stages() - &pivot.replacement.stages());
     (cost(to) + price + crate::cost::SMALLEST_TASK < WORTHWHILE * cost(join.strategy))
         .then(|| pivot.paid_by(join))
+}
+
+/// What a strategy costs for the `rest` of the join at `site`, and for the joins in place above it.
+fn cost_of_strategy(
+    situation: &Situation<'_>,
+    site: &Site<'_>,
+    rest: &Join,
+) -> impl Fn(Strategy) -> f64 + use<> {
+    let [probe, build] =
+        [Side::Probe, Side::Build].map(|side| situation.estimates.input(rest, side, site.needed));
+    let (costs, marked, order_worth) =
+        (*situation.costs, rest.kind.preserves(Side::Build), site.order_worth);
+    move |strategy| {
+        let lost = if strategy == Strategy::Shuffle { order_worth } else { 0.0 };
+        costs.join(strategy, probe, build, marked) + lost
+    }
 }
 
 /// Whether the build side has sealed small enough, and no worker has refused it.
@@ -114,15 +153,20 @@ pub fn may_broadcast(situation: &Situation<'_>, join: &Join) -> bool {
 
 /// Gives another strategy to `rest`, a join through which no stage runs.
 pub fn change(situation: &Situation<'_>, mut rest: Join, to: Strategy, trigger: Trigger) -> Pivot {
-    rest.strategy = to;
+    let from = std::mem::replace(&mut rest.strategy, to);
     rest.history.weighed = rest.build.sealed_parts().is_some();
     (rest.history.switched, rest.history.cleared) = (true, false);
+    if to == Strategy::Shuffle {
+        // A filter that did not pay for a broadcast may pay now.
+        rest.history.offered = false;
+    } else {
+        rest.probe = situation.dissolved(&rest.probe);
+    }
     let kind = match to {
+        Strategy::Shuffle if from == Strategy::InPlace => PivotKind::InPlaceToShuffle,
         Strategy::Shuffle => PivotKind::BroadcastToShuffle,
-        Strategy::Broadcast => {
-            rest.probe = situation.dissolved(&rest.probe);
-            PivotKind::ShuffleToBroadcast
-        }
+        Strategy::Broadcast => PivotKind::ShuffleToBroadcast,
+        Strategy::InPlace => PivotKind::ShuffleToInPlace,
     };
     Pivot::new(kind, &rest, trigger, rest.clone())
 }
@@ -133,7 +177,8 @@ fn unlogged_if_added(mut pivot: Pivot, join: &Join) -> Pivot {
     pivot
 }
 
-fn measured(estimates: &Estimates, join: &Join) -> Size {
+/// What has been counted of the build side. Of a part of an output, only the whole was counted.
+pub fn measured(estimates: &Estimates, join: &Join) -> Size {
     let sealed = join.build.sealed_parts();
     sealed.map_or_else(|| estimates.committed(&join.build), |parts| estimates.parts_bound(&parts))
 }

@@ -107,6 +107,7 @@ impl Planner {
             }
         }
         self.estimate_shared();
+        self.take_back_fetches(&trigger);
         self.considered = self.join_estimates();
         Some(Review::of_near_joins(trigger, &self.plans, &self.estimates))
     }

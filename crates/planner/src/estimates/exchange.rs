@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, BUCKETS, Blocks, Bytes, ColumnId, ExchangeId, HotBucket, Layout,
+    ALL_BUCKETS, Blocks, BucketRange, Bytes, ColumnId, ExchangeId, HotBucket, Layout,
     MAX_HEAVY_HITTERS, Output, Rows, Selection, Size, Sketch, SortBoundary, Span, WorkerId,
 };
 
@@ -30,8 +30,12 @@ pub struct Exchange {
     pub values_apart: BTreeMap<ColumnId, f64>,
     /// Lower bounds: only the outputs in which a bucket stood out are counted.
     pub hot_buckets: BTreeMap<u16, Size>,
+    /// By their hashes, the rows of the keys that have much of a hot bucket. These are estimates.
+    pub hot_keys: BTreeMap<u64, Rows>,
     /// Sort keys, each with the number of rows that it stands for.
     pub samples: Vec<(SortBoundary, f64)>,
+    /// Of the sorted input of a divided window: all of its ranges, which are about equally large.
+    pub window_ranges: Vec<Blocks>,
     /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
     pub enough: Option<Rows>,
     /// The limit takes the first rows by this number of a recursion's round. So with enough rows no
@@ -82,7 +86,9 @@ impl Exchange {
             sketched: BTreeMap::new(),
             values_apart: BTreeMap::new(),
             hot_buckets: BTreeMap::new(),
+            hot_keys: BTreeMap::new(),
             samples: Vec::new(),
+            window_ranges: Vec::new(),
             enough: None,
             by_round: None,
             leading: None,
@@ -109,6 +115,9 @@ impl Exchange {
         });
         for hot in &output.hot_buckets {
             *self.hot_buckets.entry(hot.bucket).or_default() += hot.size;
+        }
+        for &(hash, rows) in &output.hot_keys {
+            *self.hot_keys.entry(hash).or_default() += rows;
         }
         let weight = output.size.rows.0 as f64 / output.samples.len().max(1) as f64;
         self.samples.extend(output.samples.iter().map(|sample| (sample.clone(), weight)));
@@ -171,6 +180,15 @@ impl Exchange {
     }
 
     pub fn size_of(&self, blocks: &Blocks) -> Size {
+        if let (Selection::Keys { .. }, ranges @ 1..) =
+            (&blocks.selection, self.window_ranges.len() as u64)
+        {
+            let Size { rows, bytes } = self.size;
+            return Size {
+                rows: Rows(rows.0.div_ceil(ranges)),
+                bytes: Bytes(bytes.0.div_ceil(ranges)),
+            };
+        }
         if blocks.outputs.len() == self.outputs.len() {
             let hot = self.hot_buckets.iter().map(|(&bucket, &size)| HotBucket { bucket, size });
             return selected_size(self.size, hot, &blocks.selection);
@@ -185,7 +203,7 @@ impl Exchange {
 
 /// Takes the buckets that did not stand out to be all alike.
 fn selected_size(all: Size, hot: impl Iterator<Item = HotBucket>, selection: &Selection) -> Size {
-    let buckets = selected_buckets(selection);
+    let buckets = selection.buckets();
     let portion = match selection {
         Selection::Shares { shares, of, .. } => shares.len() as f64 / f64::from(*of),
         _ if buckets == ALL_BUCKETS => return all,
@@ -194,13 +212,13 @@ fn selected_size(all: Size, hot: impl Iterator<Item = HotBucket>, selection: &Se
     let (mut inside, mut anywhere) = (Size::default(), Size::default());
     for hot in hot {
         anywhere += hot.size;
-        if buckets.contains(&hot.bucket) {
+        if buckets.share_of(&BucketRange::of(hot.bucket)) >= 0.5 {
             inside += hot.size;
         }
     }
     let selected = |of: fn(&Size) -> u64| {
         let ordinary = of(&all).saturating_sub(of(&anywhere)) as f64;
-        let even = ordinary * buckets.len() as f64 / f64::from(BUCKETS);
+        let even = ordinary * buckets.share_of(&ALL_BUCKETS);
         ((of(&inside) as f64 + even) * portion).ceil() as u64
     };
     Size { rows: Rows(selected(|size| size.rows.0)), bytes: Bytes(selected(|size| size.bytes.0)) }
@@ -220,18 +238,26 @@ fn merge(merged: &mut Sketch, sketch: &Sketch) {
     merged.heavy.truncate(4 * MAX_HEAVY_HITTERS);
 }
 
+/// The buckets that `selection` has any part of.
 pub fn selected_buckets(selection: &Selection) -> Range<u16> {
-    match selection {
-        Selection::Buckets(buckets) | Selection::Shares { buckets, .. } => buckets.clone(),
-        Selection::Keys { .. } => ALL_BUCKETS,
-    }
+    selection.buckets().touched()
 }
 
-pub fn in_buckets(parts: &[Blocks], buckets: Range<u16>) -> Vec<Blocks> {
-    restricted(parts, &[buckets])
+/// All buckets but these, which are in ascending order.
+pub fn buckets_besides(buckets: &[u16]) -> Vec<Range<u16>> {
+    let starts = [0].into_iter().chain(buckets.iter().map(|bucket| bucket + 1));
+    starts
+        .zip(buckets.iter().copied().chain([pivotwell_protocol::BUCKETS]))
+        .map(|(start, end)| start..end)
+        .collect()
+}
+
+pub fn in_buckets(parts: &[Blocks], buckets: impl Into<BucketRange>) -> Vec<Blocks> {
+    restricted(parts, &[buckets.into()])
 }
 
 /// Those of the hashed `parts` that lie in `ranges`, which must not overlap.
-pub fn restricted(parts: &[Blocks], ranges: &[Range<u16>]) -> Vec<Blocks> {
-    parts.iter().flat_map(|part| ranges.iter().filter_map(|range| part.within(range))).collect()
+pub fn restricted(parts: &[Blocks], ranges: &[impl Into<BucketRange> + Clone]) -> Vec<Blocks> {
+    let ranges = ranges.iter().cloned().map(Into::into);
+    parts.iter().flat_map(|part| ranges.clone().filter_map(|range| part.within(&range))).collect()
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use domain::Domain;
 use domain::Sampled;
-pub use exchange::{Exchange, in_buckets, restricted, selected_buckets};
+pub use exchange::{Exchange, buckets_besides, in_buckets, restricted, selected_buckets};
 pub use guards::Scans;
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, ExchangeId, ExprId, JoinId, Layout, Rows, Selection, Size, Sketch,
@@ -19,8 +19,16 @@ use pivotwell_protocol::{
 };
 
 use crate::effort::Effort;
+<<<<<<< main
 use crate::plan::ScanId;
 use crate::query::{Column, Expr, Filing, RoundOrder, Table};
+||||||| base
+use crate::plan::ScanId;
+use crate::query::{Column, Expr, Filing, Table};
+=======
+use crate::plan::{Join, ScanId};
+use crate::query::{Column, Expr, Filing, Table};
+>>>>>>> growth
 
 /// A catalog whose row count is off by more than this is not believed about distinct values either.
 const DOUBT_FACTOR: f64 = 2.0;
@@ -52,12 +60,15 @@ pub struct Estimates {
     pub kept_shares: BTreeMap<ExprId, f64>,
     /// The estimated rows of each shared subplan.
     pub shared_rows: Vec<f64>,
+    pub in_place: crate::in_place::InPlaceNotes,
     /// By [`TableId`].
     listed_rows: Vec<Rows>,
     /// The tables whose rows no longer rest on the catalog.
     counted: BTreeSet<TableId>,
     lineage: BTreeMap<ColumnId, Lineage>,
     scanned_by: BTreeMap<ColumnId, ScanId>,
+    /// The keys of the joins that fetch columns late.
+    row_positions: BTreeSet<ColumnId>,
     seen: BTreeMap<ColumnId, Seen>,
     sampled: BTreeMap<ColumnId, Sampled>,
     /// Columns that a filter has confined to this many values.
@@ -116,10 +127,7 @@ struct Seen {
 impl Estimates {
     pub fn new(columns: Vec<Column>, exprs: Vec<Expr>, tables: Vec<Table>) -> Self {
         let table_rows = tables.iter().map(|table| table.catalog_rows.0 as f64).collect();
-        let listed = |table: &Table| {
-            table.files.iter().flat_map(|file| &file.row_groups).map(|group| group.0).sum()
-        };
-        let listed_rows = tables.iter().map(listed).collect();
+        let listed_rows = tables.iter().map(|table| table.files.files().summary().rows).collect();
         Self { columns, exprs, tables, table_rows, listed_rows, ..Self::default() }
     }
 
@@ -131,7 +139,7 @@ impl Estimates {
         selectivity: f64,
     ) -> ScanId {
         self.lineage.extend(fields.iter().map(|field| (field.1, Lineage::Scanned(table))));
-        self.scanned_by.extend(fields.iter().map(|field| (field.1, ScanId(self.scans.len()))));
+        self.note_fields(ScanId(self.scans.len()), fields);
         let columns = fields.iter().map(|field| field.1).collect();
         self.scans.push(ScanEstimates {
             table,
@@ -144,6 +152,30 @@ impl Estimates {
             exact: false,
         });
         ScanId(self.scans.len() - 1)
+    }
+
+    pub fn note_fields(&mut self, scan: ScanId, fields: &[(usize, ColumnId)]) {
+        self.scanned_by.extend(fields.iter().map(|field| (field.1, scan)));
+    }
+
+    pub fn has_row_positions(&self) -> bool {
+        !self.row_positions.is_empty()
+    }
+
+    pub fn add_row_position(&mut self, scan: ScanId, column: ColumnId) {
+        self.lineage.insert(column, Lineage::Scanned(self.scans[scan.0].table));
+        self.scanned_by.insert(column, scan);
+        self.row_positions.insert(column);
+    }
+
+    pub fn is_row_position(&self, column: ColumnId) -> bool {
+        self.row_positions.contains(&column)
+    }
+
+    /// The table whose late columns `join` fetches, if it is such a join.
+    pub fn fetched_table(&self, join: &Join) -> Option<&Table> {
+        let key = join.keys.iter().find(|key| self.is_row_position(key.probe))?;
+        Some(&self.tables[self.scans[self.scan_of(key.probe)?.0].table.index()])
     }
 
     /// Notes that `column` is a function of `source`, and so has no more distinct values.
@@ -243,7 +275,8 @@ impl Estimates {
             let exchange = self.exchange(part.exchange);
             for (&bucket, &size) in exchange.hot_buckets.range(selected_buckets(&part.selection)) {
                 let whole = part.outputs.len() == exchange.outputs.len()
-                    && matches!(part.selection, Selection::Buckets(_));
+                    && matches!(&part.selection, Selection::Buckets(own)
+                        if own.share_of(&(bucket..bucket + 1).into()) == 1.0);
                 let inside =
                     || self.parts_size(&in_buckets(std::slice::from_ref(part), bucket..bucket + 1));
                 *hot.entry(bucket).or_default() += if whole { size } else { inside() };

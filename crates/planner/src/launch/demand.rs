@@ -6,7 +6,6 @@ use crate::adapt::FEWEST_ROWS_SCANNED;
 use crate::cost::{self, SMALLEST_TASK};
 use crate::plan::{Columns, Join, Origin, Role, Source};
 use crate::planner::Planner;
-use crate::slicing::rows_of;
 
 /// Work that is launched even while held back: to wait would cost more than it could save.
 pub const CHEAP_WORK: f64 = 4.0 * SMALLEST_TASK;
@@ -61,5 +60,5 @@ impl Planner {
 pub fn awaits_filter(source: &Source, awaited: &Columns) -> bool {
     matches!(&source.origin, Origin::Table(scan)
         if scan.fields.iter().any(|field| awaited.contains(&field.1))
-            && rows_of(&*scan.extents) as f64 >= FEWEST_ROWS_SCANNED)
+            && scan.rows.len() as f64 >= FEWEST_ROWS_SCANNED)
 }

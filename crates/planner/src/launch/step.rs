@@ -4,12 +4,12 @@ use pivotwell_protocol::{
     self as protocol, BroadcastId, Build, JoinKind, Layout, Marks, Operator, Side, Strategy, Value,
 };
 
-use crate::plan::{Awaited, Columns, Join, Plan};
+use crate::plan::{Awaited, Columns, Join, Origin, Plan, Source};
 use crate::planner::Planner;
 use crate::translate::added_join;
 
 impl Planner {
-    pub(super) fn join_step(
+    pub(crate) fn join_step(
         &mut self,
         join: &Join,
         probe_columns: &Columns,
@@ -29,7 +29,7 @@ impl Planner {
             size: self.estimates.parts_bound(&side),
             side,
             columns: columns.into_iter().collect(),
-            broadcast: None,
+            ..Build::default()
         };
         let Join { id, kind, ref keys, ref residual, ref marks, .. } = *join;
         let mut step = protocol::Join {
@@ -37,6 +37,7 @@ impl Planner {
             kind,
             keys: keys.clone(),
             residual: residual.clone(),
+            algorithm: self.algorithm_of(join),
             build,
             marks: marks.clone(),
             output,
@@ -101,7 +102,14 @@ impl Planner {
                 (&join.columns() & needed).into_iter().map(|column| (column, value(column)));
             verdicts = verdicts.apply(Operator::Project(padded.collect()));
         }
-        let marking = Join { marks: Some(Marks { exchange, columns }), ..join.clone() };
+        let mut marking = Join { marks: Some(Marks { exchange, columns }), ..join.clone() };
+        // In place, the two joins each scan the build table. A row that a runtime filter dropped from
+        // only this scan would pass for unmatched.
+        marking.build.rewrite(&mut |node| {
+            if let Plan::Source(Source { origin: Origin::Table(scan), .. }) = node {
+                (scan.runtime_filters, scan.spans) = Default::default();
+            }
+        });
         Plan::Union(vec![Plan::Join(Box::new(marking)), verdicts])
     }
 }

@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
 use pivotwell_protocol::profile::{NodeKind, NodeState, PlanGraph, PlanNode, Progress};
-use pivotwell_protocol::{ColumnId, ExchangeId, JoinKind, Layout, Rows, StageId};
+use pivotwell_protocol::{ColumnId, ExchangeId, JoinKind, Layout, Operator, Rows, StageId};
 
 use super::Version;
 use super::shape::{Join, MAX_NODES, Narrowing, Shape, What};
@@ -103,6 +103,11 @@ impl<'a> Drawing<'a> {
             What::Sealed(exchanges) => {
                 let writers = exchanges.iter().filter_map(|id| self.written.get(id)).flatten();
                 return self.union(writers.cloned());
+            }
+            // Diverted rows take the same steps later, so both branches are drawn as one.
+            What::Apply(Operator::Divert(diversion)) => {
+                self.written.insert(diversion.sink.exchange, inputs.clone());
+                return self.union(inputs);
             }
             what => self
                 .marked_by(shape)

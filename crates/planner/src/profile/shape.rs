@@ -140,9 +140,13 @@ impl Shape {
                     }
                     estimate *= stage.planned_fanouts[joins];
                     joins += 1;
+                    let build = Self::read_in_place(stage, join);
                     shape = Self {
                         what: join!(join, join.strategy()),
-                        inputs: vec![shape, Self::sealed(&join.build.side)],
+                        inputs: vec![
+                            shape,
+                            build.unwrap_or_else(|| Self::sealed(&join.build.side)),
+                        ],
                         estimate: estimable.then_some(estimate),
                         counted: Some(Rows(yielded as u64)),
                     };
@@ -153,6 +157,18 @@ impl Shape {
             shape.count(stage.counts.written);
         }
         shape
+    }
+
+    /// The build side of `join`, if that is done in place. No task reads all of it, so it has no count.
+    fn read_in_place(stage: &Launched, join: &protocol::Join) -> Option<Self> {
+        let scan = &stage.fetches.iter().find(|it| it.table.join == join.id)?.table.scan;
+        let leaf =
+            Self::leaf(What::scan(scan.id, scan.table, &scan.filters, &scan.runtime_filters));
+        let operators = join.build.in_place.as_ref()?.operators.iter().filter(|it| is_shown(it));
+        Some(operators.fold(leaf, |input, operator| Self {
+            inputs: vec![input],
+            ..Self::leaf(What::Apply(operator.clone()))
+        }))
     }
 
     /// An operator that yields every row of its input tells the count of the one before it too.

@@ -3,11 +3,14 @@
 //! Each slice calls on every holder, so in a large cluster more slices cost more calls, while fewer
 //! leave slots idle at the end. Both are kept small by few waves of slices that shrink.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{ALL_BUCKETS, BUCKETS, Blocks, Bytes, Side, Size};
+use pivotwell_protocol::{
+    ALL_BUCKETS, Algorithm, BUCKETS, Blocks, BucketRange, Bytes, PREFIXES, PREFIXES_A_BUCKET, Side,
+    Size, prefix_step,
+};
 
-use super::{LARGEST_BUCKET_SLICE, Portion, SHUFFLE_WAVES, Slicer, pack};
+use super::{LARGEST_BUCKET_SLICE, Portion, SHUFFLE_WAVES, Slicer};
 use crate::cost::SMALLEST_TASK;
 use crate::estimates::{in_buckets, selected_buckets};
 
@@ -17,10 +20,22 @@ const FEW_HOLDERS: u64 = 16;
 const BYTES_OF_A_CALL: Bytes = Bytes::kib(256);
 /// The first slices are this much larger than the mean, and the last this much smaller.
 const TAPER: f64 = 0.6;
+/// Slices end at multiples of a step. With so many steps for each slot, the slots' shares differ by 8%.
+/// Writers expect 16, which leaves a margin: a slice that ends inside a writer's cell is costly to serve.
+const STEPS_A_SLOT: usize = 12;
+/// With fewer slots, writers may keep short runs, and those have no more cells than this.
+const SLOTS_WITH_LONG_RUNS: usize = 2560;
+const CELLS_OF_A_SHORT_RUN: usize = 16 << 10;
+/// What a join reserves for each build row, beyond its bytes.
+const TABLE_BYTES_A_ROW: u64 = 36;
+/// A table of more than one part in so many of a slot's memory would push stored outputs to disk.
+const TABLES_IN_MEMORY: u64 = 4;
 /// A bucket grows with the cluster. Beyond a few slices, each of a hot one must probe this many rows
 /// for every row that it fetches and builds again.
 const PROBED_FOR_A_BUILT: f64 = 3.0;
 const FEW_REBUILDS: f64 = 64.0;
+/// A probe row that searches its key's rows costs about this much, however many they are.
+const WORK_OF_A_SEARCH: f64 = 40.0;
 
 impl Slicer<'_> {
     fn partitioned_builds(&self) -> Vec<Blocks> {
@@ -45,27 +60,38 @@ impl Slicer<'_> {
         let most = if calls == 0 { usize::MAX } else { (waves * slots) as usize };
         let held =
             if builds.is_empty() { self.estimates.parts_size(parts).bytes } else { built.bytes };
+        let reserved = built.bytes.0 + built.rows.0 * TABLE_BYTES_A_ROW;
+        let to_fit = (held.0 / largest).max(reserved / (memory / TABLES_IN_MEMORY).max(1)) as usize;
+        // Beyond a slice for each bucket, a table spills sooner than the coordinator runs out of room.
+        let to_fit = to_fit.min(self.at_most.max(BUCKETS.into()));
         let count = self
             .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)
             .min(most)
-            .max((held.0 / largest) as usize);
+            .min((SHUFFLE_WAVES * self.costs.slots()).max(BUCKETS.into()))
+            .max(to_fit);
         if count == 1 {
             return vec![Portion::of_blocks(parts.to_vec(), ALL_BUCKETS, self.estimates)];
         }
-        let mut weights = self.bucket_weights(&all);
+        let (mut weights, hot) = self.bucket_weights(&all);
         if calls > 0 {
             taper(&mut weights, TAPER * (count as f64 / slots - 1.0).clamp(0.0, 1.0));
         }
-        let target = (weights.iter().sum::<f64>() / count as f64).max(1.0);
-        let ranges =
-            pack((0..BUCKETS).map(|bucket| (weights[usize::from(bucket)], bucket)), target);
+        let steps = match count.min(self.costs.slots()) {
+            busy @ ..SLOTS_WITH_LONG_RUNS => CELLS_OF_A_SHORT_RUN.min(STEPS_A_SLOT * busy),
+            busy => STEPS_A_SLOT * busy,
+        };
+        let step = match self.forced_limits {
+            Some(_) => 1,
+            None => prefix_step(steps.max(2 * to_fit)),
+        };
+        let bounds = even_bounds(&weights, &hot, count, step.min(PREFIXES_A_BUCKET));
         let decides_build = self
             .fragment
             .joins()
             .any(|join| join.kind.preserves(Side::Build) && join.marks.is_none());
-        let mut portions: Vec<_> = ranges
-            .iter()
-            .map(|buckets| buckets[0]..buckets[buckets.len() - 1] + 1)
+        let mut portions: Vec<_> = bounds
+            .windows(2)
+            .map(|ends| BucketRange { prefixes: ends[0]..ends[1] })
             .map(|buckets| {
                 Portion::of_blocks(in_buckets(parts, buckets.clone()), buckets, self.estimates)
             })
@@ -89,20 +115,25 @@ impl Slicer<'_> {
         holders.collect::<BTreeSet<_>>().len() as u64
     }
 
-    fn bucket_weights(&self, parts: &[Blocks]) -> Vec<f64> {
+    /// With the buckets whose weight is mostly that of a few keys, which no cut could divide.
+    fn bucket_weights(&self, parts: &[Blocks]) -> (Vec<f64>, BTreeSet<u16>) {
         let weight = |size: Size| size.bytes.0 as f64 + 16.0 * size.rows.0 as f64;
-        let mut weights = vec![0.0; usize::from(BUCKETS)];
+        let (mut weights, mut hot) = (vec![0.0; usize::from(BUCKETS)], BTreeMap::new());
         for part in parts {
-            let (buckets, part) = (selected_buckets(&part.selection), std::slice::from_ref(part));
+            let (buckets, part) = (part.selection.buckets(), std::slice::from_ref(part));
             let mut ordinary = weight(self.estimates.parts_size(part));
             for (bucket, size) in self.estimates.hot_buckets(part) {
                 weights[usize::from(bucket)] += weight(size);
+                *hot.entry(bucket).or_insert(0.0) += weight(size);
                 ordinary -= weight(size);
             }
-            let even = ordinary.max(0.0) / buckets.len() as f64;
-            buckets.for_each(|bucket| weights[usize::from(bucket)] += even);
+            for bucket in buckets.touched() {
+                let share = BucketRange::of(bucket).share_of(&buckets);
+                weights[usize::from(bucket)] += ordinary.max(0.0) * share;
+            }
         }
-        weights
+        hot.retain(|&bucket, weight| 2.0 * *weight > weights[usize::from(bucket)]);
+        (weights, hot.into_keys().collect())
     }
 
     /// Every slice of a hot bucket builds that bucket's table again, which bounds their number.
@@ -111,12 +142,17 @@ impl Slicer<'_> {
         let may_multiply = self.estimates.hot_buckets(&builds);
         let hot: BTreeSet<u16> =
             parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
+        let searches = self
+            .fragment
+            .joins()
+            .any(|it| it.build.broadcast.is_none() && it.algorithm == Algorithm::Search);
+        let most_work = if searches { WORK_OF_A_SEARCH } else { 1e6 };
         let sizes = hot.into_iter().map(|bucket| {
             let rows = |parts| {
                 self.estimates.parts_size(&in_buckets(parts, bucket..bucket + 1)).rows.0 as f64
             };
             let built = rows(&builds);
-            (bucket, built, rows(parts) * self.pipeline.work.max(built.min(1e6)))
+            (bucket, built, rows(parts) * self.pipeline.work.max(built.min(most_work)))
         });
         let sizes: Vec<_> = sizes.collect();
         let all_work = sizes.iter().map(|size| size.2).sum::<f64>().max(1.0);
@@ -136,7 +172,7 @@ impl Slicer<'_> {
             };
             let ways = worthwhile.min(affordable).min(share_of(most));
             let ways = ways.max(share_of(self.at_least)).max(2);
-            portions.extend(self.where_they_lie(&probe, bucket..bucket + 1, ways));
+            portions.extend(self.where_they_lie(&probe, BucketRange::of(bucket), ways));
         }
         // A hot bucket is too much for the few workers that wrote most of it.
         let writers: BTreeSet<_> = portions.iter().map(|portion| portion.near).collect();
@@ -145,6 +181,25 @@ impl Slicer<'_> {
         }
         portions
     }
+}
+
+/// The prefixes, from the first to the end, that divide the buckets into at most `count` ranges of about
+/// equal weight. Each is a multiple of `step`, and none lies inside a `hot` bucket.
+fn even_bounds(weights: &[f64], hot: &BTreeSet<u16>, count: usize, step: u32) -> Vec<u32> {
+    let each = (weights.iter().sum::<f64>() / count as f64).max(1.0);
+    let (mut bounds, mut before) = (vec![0], 0.0);
+    for (bucket, &weight) in (0..).zip(weights) {
+        let step = if hot.contains(&bucket) { PREFIXES_A_BUCKET } else { step };
+        while bounds.len() < count && bounds.len() as f64 * each < before + weight {
+            let share = (bounds.len() as f64 * each - before) / weight;
+            let steps = (share * f64::from(PREFIXES_A_BUCKET / step)).round() as u32;
+            bounds.push(BucketRange::of(bucket).prefixes.start + steps * step);
+        }
+        before += weight;
+    }
+    bounds.push(PREFIXES);
+    bounds.dedup();
+    bounds
 }
 
 /// Has early buckets count for less and late ones for more, so that even slices of them shrink.

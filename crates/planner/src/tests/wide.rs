@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use pivotwell_protocol::{Aggregate, AggregateCall, Blocks, ExchangeId, Piece, most_peers};
+use pivotwell_protocol::{
+    Aggregate, AggregateCall, Blocks, ExchangeId, Piece, most_peers, places_on_route,
+};
 
 use super::*;
-use crate::estimates::selected_buckets;
 
 const WORKERS: u32 = 1000;
 const LARGE: u64 = 60_000_000_000;
@@ -13,16 +14,27 @@ const LARGE: u64 = 60_000_000_000;
 /// Runs each slice on the next worker in turn, and notes who reads from whom.
 #[derive(Default)]
 struct Traffic {
-    /// For each output, its holder and its bytes. Of a relay, these come in so many copies.
-    outputs: BTreeMap<ExchangeId, (Vec<(u32, f64)>, usize)>,
+    /// For each output, its holder and its bytes.
+    outputs: BTreeMap<ExchangeId, Vec<(u32, f64)>>,
     tasks: u32,
     calls: usize,
     /// The most holders that one read has called.
     most_at_once: usize,
     connections: BTreeSet<(u32, u32)>,
     bytes_sent: BTreeMap<u32, f64>,
-    /// The workers that have read the broadcast, which each does once.
-    have_table: BTreeSet<u32>,
+    /// The workers that have read the broadcast, which each does once, in that order.
+    have_table: Vec<u32>,
+}
+
+pub(super) fn cut_whole(planner: &mut Planner, mut stage: Stage) -> Stage {
+    let mut left = stage.uncut();
+    while left > 0
+        && let Some(Command::Extend { slices, uncut, .. }) = planner.cut_more(stage.id).pop()
+    {
+        stage.slices.extend(slices);
+        left = uncut;
+    }
+    stage
 }
 
 impl Traffic {
@@ -40,18 +52,16 @@ impl Traffic {
         let mut commands = VecDeque::from(planner.start());
         while let Some(command) = commands.pop_front() {
             let Command::Launch(stage) = command else { continue };
-            let (exchange, copies) =
-                (stage.fragment.sink.exchange, stage.relay.map(|it| it.copies));
+            let stage = cut_whole(&mut planner, stage);
+            let exchange = stage.fragment.sink.exchange;
             for slice in 0..stage.slices.len() {
                 let (worker, mut bytes) = traffic.run(&stage, slice);
                 if let Source::Scan(scan) = &stage.fragment.source {
                     let rows = planner.stages[stage.id.index()].portions[slice].rows;
                     bytes = rows * tables[scan.table.index()].1 * ROW_BYTES as f64;
                 }
-                let written = traffic.outputs.entry(exchange).or_default();
-                written.0.push((worker, bytes));
-                written.1 = copies.unwrap_or(1);
-                if copies.is_none() {
+                traffic.outputs.entry(exchange).or_default().push((worker, bytes));
+                if !stage.is_relay {
                     let size =
                         Size { rows: Rows(bytes as u64 / ROW_BYTES), bytes: Bytes(bytes as u64) };
                     let outputs = vec![Output { exchange, size, ..Output::default() }];
@@ -68,27 +78,34 @@ impl Traffic {
         let (worker, slice) = (self.tasks % WORKERS, &stage.slices[slice].slice);
         self.tasks += 1;
         for join in stage.fragment.joins() {
-            if join.build.broadcast.is_none() || self.have_table.insert(worker) {
-                self.read(
-                    worker,
-                    join.build.side.iter().filter_map(|it| it.within(&slice.buckets)),
-                );
+            let side = join.build.side.iter().filter_map(|it| it.within(&slice.buckets));
+            if join.build.broadcast.is_none() {
+                self.read(worker, None, side);
+            } else if !self.have_table.contains(&worker) {
+                let parent = places_on_route(self.have_table.len()).nth(1);
+                self.read(worker, parent.map(|place| self.have_table[place]), side);
+                self.have_table.push(worker);
             }
         }
         let source = slice.pieces.iter().filter_map(|piece| match piece {
             Piece::Blocks(blocks) => Some(blocks.clone()),
             Piece::Rows(_) => None,
         });
-        (worker, self.read(worker, source))
+        (worker, self.read(worker, None, source))
     }
 
-    fn read(&mut self, reader: u32, parts: impl Iterator<Item = Blocks>) -> f64 {
+    fn read(
+        &mut self,
+        reader: u32,
+        parent: Option<u32>,
+        parts: impl Iterator<Item = Blocks>,
+    ) -> f64 {
         let (mut called, mut bytes) = (BTreeSet::new(), 0.0);
         for part in parts {
-            let (outputs, copies) = &self.outputs[&part.exchange];
-            let copy = reader as usize % copies * (outputs.len() / copies);
-            let share = selected_buckets(&part.selection).len() as f64 / 4096.0;
-            for &(holder, size) in part.outputs.map(|at| &outputs[copy + at as usize]) {
+            let outputs = &self.outputs[&part.exchange];
+            let share = part.selection.buckets().share_of(&pivotwell_protocol::ALL_BUCKETS);
+            for &(holder, size) in part.outputs.map(|at| &outputs[at as usize]) {
+                let holder = parent.unwrap_or(holder);
                 called.insert(holder);
                 bytes += size * share;
                 *self.bytes_sent.entry(holder).or_default() += size * share;
@@ -146,6 +163,7 @@ fn large_states_without_keys_are_merged_where_they_lie_and_then_by_few() {
         let capacity = Capacity { workers: WORKERS, slots: WORKERS, ..CLUSTER };
         let mut planner = Planner::new(query, Settings::default(), capacity);
         let Some(Command::Launch(scan)) = planner.start().pop() else { panic!("no scan") };
+        let scan = cut_whole(&mut planner, scan);
         let (exchange, size) =
             (scan.fragment.sink.exchange, Size { rows: Rows(1), bytes: Bytes::kib(300) });
         let outputs = vec![Output { exchange, size, ..Output::default() }];
@@ -154,7 +172,7 @@ fn large_states_without_keys_are_merged_where_they_lie_and_then_by_few() {
             planner.commit(scan.id, slice, WorkerId(slice as u32 % WORKERS), &finished)
         });
         let merges = commands.filter_map(|command| match command {
-            Command::Launch(it) if it.relay.is_some() && !it.fragment.steps.is_empty() => {
+            Command::Launch(it) if it.is_relay && !it.fragment.steps.is_empty() => {
                 Some(it.slices.len())
             }
             _ => None,

@@ -1,17 +1,25 @@
 //! Which slice of a query runs next, and where.
 
+use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_protocol::{FAR_TASKS_A_SLOT, Order, StageId, Task, WorkerId};
+use pivotwell_protocol::{
+    FAR_TASKS_A_SLOT, Manifest, Order, Route, Source, StageId, Task, WorkerId,
+};
 
 use super::recovery::without_broadcasts;
 use super::{QueryExecution, QueryState};
 use crate::admission::Wait;
 use crate::context::Context;
-use crate::ledger::{Attempt, StageEntry};
-use crate::locality::LOOKAHEAD;
+use crate::deployment::route_through;
+use crate::event::Action;
+use crate::journal::Entry;
+use crate::ledger::{Attempt, LAST_PLANNED_STAGE, StageEntry, is_copier};
+use crate::locality::{Choice, LOOKAHEAD};
 use crate::poison::Allowed;
-use crate::shares::Need;
+use crate::scan_task::ScanTask;
+use crate::shares::{Length, Need};
 use crate::workers::{Worker, Workers};
 
 /// How many of the least loaded workers to look at for tasks that would give way.
@@ -29,16 +37,32 @@ const ATTEMPTS_WHILE_QUEUED: usize = 4;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Placing {
     Done,
+    /// It has had more of a long scan cut, and can be asked again.
+    Cut,
     /// It has a slice that is ready, but no worker would do.
     NoRoom,
     NotReady,
+}
+
+impl Placing {
+    /// About what it has cost, in attempts started. `None` if the query cannot go on.
+    pub fn effort(self) -> Option<usize> {
+        match self {
+            Self::Done => Some(1),
+            Self::Cut => Some(32),
+            Self::NoRoom | Self::NotReady => None,
+        }
+    }
 }
 
 impl QueryExecution {
     /// The slot time that the query has used and still wants. One that waits for admission or for its
     /// client wants none, so that it saves up no claim meanwhile.
     pub fn need(&self, workers: &Workers) -> Need {
-        if self.is_queued() && !self.has_admission_budget_left() || self.is_ahead_of_client() {
+        if self.is_queued() && !self.has_admission_budget_left()
+            || self.is_ahead_of_client()
+            || self.is_suspended()
+        {
             return Need { used: self.service, ..Need::default() };
         }
         let usual = |stage: &StageId| {
@@ -49,8 +73,16 @@ impl QueryExecution {
                 .checked_div(entry.timing.commits)
                 .unwrap_or_else(|| workers.cost_calibration.expect(entry.stage.usual))
         };
+<<<<<<< main
         let waiting = (self.ledger.wanting().iter().take(STAGES_CONSIDERED))
             .map(|stage| usual(stage) * self.ledger.stage(*stage).waiting.len() as u32);
+||||||| base
+        let waiting = (self.ledger.wanting().iter())
+            .map(|stage| usual(stage) * self.ledger.stage(*stage).waiting.len() as u32);
+=======
+        let waiting = (self.ledger.wanting().iter())
+            .map(|stage| usual(stage) * self.ledger.stage(*stage).backlog().min(1 << 24) as u32);
+>>>>>>> growth
         let newest = self.ledger.attempts().values().next_back().map(|it| usual(&it.stage));
         let running = newest.unwrap_or_default() * self.ledger.attempts().len() as u32;
         let wanted = (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * workers.slots());
@@ -63,6 +95,7 @@ impl QueryExecution {
             || self.has_admission_budget_left()
                 && self.ledger.attempts().len() < ATTEMPTS_WHILE_QUEUED;
         let held = self.journal.has_unsaved_pivot()
+            || self.is_suspended()
             || self.awaits_claims()
             || self.files.hold_up_the_query();
         !self.ledger.wanting().is_empty() && !held && allowed
@@ -78,6 +111,9 @@ impl QueryExecution {
     pub fn wait(&self, now: Duration) -> Option<Wait> {
         if self.is_ahead_of_client() {
             return Some(Wait::Client);
+        }
+        if self.is_suspended() {
+            return Some(Wait::Scratch);
         }
         if self.files.are_missing() {
             return Some(Wait::Holder);
@@ -115,26 +151,44 @@ impl QueryExecution {
             })
     }
 
-    /// Starts one attempt if it can.
+    /// Starts one attempt if it can, or cuts slices toward one.
     pub fn place_one(&mut self, cx: &mut Context<'_>) -> Placing {
         let (mut after, mut placing) = (None, Placing::NotReady);
+<<<<<<< main
         let mut passed_over = 0;
         // Stages are launched in the order of need, and recomputed ones are older than any.
         while let Some(stage) = self.ledger.next_wanting(after) {
             let before = (self.totals.attempts_retried, self.ledger.stages().len());
+||||||| base
+        // Stages are launched in the order of need, and recomputed ones are older than any.
+        while let Some(&stage) = self.ledger.wanting().iter().find(|&&stage| Some(stage) > after) {
+            let before = (self.totals.attempts_retried, self.ledger.stages().len());
+=======
+        while let Some(stage) = self.next_wanting(after) {
+            let before = self.reopenings();
+>>>>>>> growth
             let ready =
                 self.ledger.stage(stage).not_before <= cx.now && self.ensure_inputs(cx, stage);
             if self.state.has_ended() || self.journal.has_unsaved_pivot() {
                 return Placing::NotReady;
             }
-            if let Some((slice, worker)) = ready.then(|| self.choose(cx, stage)).flatten() {
-                self.dispatch(cx, stage, slice, worker);
-                return Placing::Done;
+            self.ledger.assign_stripes(stage, cx.workers);
+            match ready.then(|| self.choose(cx, stage)).flatten() {
+                Some(Choice::Run(slice, worker)) => {
+                    self.dispatch(cx, stage, slice, worker);
+                    return Placing::Done;
+                }
+                Some(Choice::CutMore) => {
+                    self.enter(cx, &Entry::Cut(stage));
+                    return Placing::Cut;
+                }
+                None => {}
             }
             if ready && !self.awaits_client(self.ledger.stage(stage)) {
                 placing = Placing::NoRoom;
             }
             // Making sure of the inputs may have set other stages waiting.
+<<<<<<< main
             after = (before == (self.totals.attempts_retried, self.ledger.stages().len()))
                 .then_some(stage);
             passed_over = if after.is_some() { passed_over + 1 } else { 0 };
@@ -145,12 +199,42 @@ impl QueryExecution {
             {
                 break;
             }
+||||||| base
+            after = (before == (self.totals.attempts_retried, self.ledger.stages().len()))
+                .then_some(stage);
+=======
+            after = (before == self.reopenings()).then_some(stage);
+>>>>>>> growth
         }
         placing
     }
 
-    fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<(usize, WorkerId)> {
+    /// Stages are launched in the order of need, and recomputed ones are older than any. Copies go first
+    /// of all, since they are of use only if they are there before a loss. Thousands of stages can be
+    /// wanting after a loss in a recursion, so this must not visit them all.
+    fn next_wanting(&self, after: Option<StageId>) -> Option<StageId> {
+        let wanting = self.ledger.wanting();
+        let later = (Bound::Excluded(after.unwrap_or(LAST_PLANNED_STAGE)), Bound::Unbounded);
+        let (next, is_planned) =
+            (wanting.range(later).next().copied(), |it: &StageId| !is_copier(*it));
+        match after.is_none_or(is_copier) {
+            true => next.or(wanting.first().copied().filter(is_planned)),
+            false => next.filter(is_planned),
+        }
+    }
+
+    /// Changes whenever a stage is set waiting for the sake of another.
+    fn reopenings(&self) -> (u64, usize, usize) {
+        (self.totals.attempts_retried, self.ledger.stages().len(), self.ledger.wanting().len())
+    }
+
+    fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<Choice> {
         let entry = self.ledger.stage(stage);
+        // The workers that its slices are cut for. A query that gets few slots has little use for a choice.
+        let takers = cx.workers.count().clamp(1, 1 + self.ledger.attempts().len());
+        if entry.is_short_of_slices(takers) {
+            return Some(Choice::CutMore);
+        }
         let first = match self.poison.allows(self.term.query, stage, &self.ledger, cx.workers) {
             Allowed::Any if entry.copying.is_some() => {
                 self.ledger.next_copy(entry, self.exclusions.only_trusted(cx.workers))?
@@ -165,52 +249,70 @@ impl QueryExecution {
             false => None,
         };
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
+<<<<<<< main
         let mut extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
         if self.suspicions.strand_attempts() && entry.slices[first].places.is_some() {
             extra = self.most_beside_slots();
         }
+||||||| base
+        let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
+=======
+        // A second source waits there too, or the readers that it is to relieve would take each place.
+        let is_second_source = self.ledger.first_holder(stage, first).is_some() || is_copier(stage);
+        let extra = usize::from(entry.backlog() > cx.workers.slots() as usize || is_second_source);
+>>>>>>> growth
         let rank = |query| cx.shares.rank(query, cx.workers.slots());
         let own = rank(self.term.query);
-        let ahead = if entry.stage.slices[first].slice.is_far() { FAR_TASKS_A_SLOT } else { 0 };
+        let length = cx.shares.length(self.term.query, cx.workers.slots());
+        let ahead = if entry.stage.is_far() { FAR_TASKS_A_SLOT } else { 0 };
+        let is_recovery = self.ledger.has_committed(&entry.slices[first]) || !entry.is_planned();
+        // Running slices of the result are beyond the client's window, so they get no kept places.
+        let streams = entry.is_result() && entry.slices.len() > 1;
+        let room = if streams { Length::Long } else { length };
         let has_room = |worker: &Worker| {
+            // Another reader would stall too, and take the room that a second source needs.
+            if !is_recovery && !worker.is_idle() && worker.held_up.contains(&self.term.query) {
+                return false;
+            }
             let extra = extra.max(ahead * worker.hello.slots as usize);
-            worker.has_room(extra, |query| query != self.term.query && rank(query) > own)
+            worker.has_room_for(room, extra, |query| query != self.term.query && rank(query) > own)
                 || worker.lets_in(self.term.query, cx.shares)
         };
         let wanted = |id, worker: &Worker| {
-            self.exclusions.favours(id, cx.now) && entry.suits(worker, cx.workers.slots())
+            self.exclusions.favours(id, cx.now)
+                && !(length != Length::Long && worker.is_quiet(cx.now))
+                && !cx.workers.is_short_of_scratch(worker)
+                && entry.suits(worker, cx.workers.slots())
         };
         let except = self.ledger.original_holder(entry, first);
         let free = self.free_worker(cx, wanted, has_room, except)?;
         if let Some(slice) = lost_page {
-            return Some((slice, free));
+            return Some(Choice::Run(slice, free));
         }
         if entry.locality.matters() {
-            return entry.choose_holder(cx, free, wanted, has_room);
+            return entry.choose_holder(cx, free, takers, wanted, has_room);
         }
         let near = |slice: usize| entry.stage.slices[slice].near;
         if near(first).is_none() {
-            return Some((first, free));
+            return Some(Choice::Run(first, free));
         }
         if let Some(&slice) =
             entry.waiting.iter().take(LOOKAHEAD).find(|&&slice| near(slice) == Some(free))
         {
-            return Some((slice, free));
+            return Some(Choice::Run(slice, free));
         }
         let usable = |&id: &_| cx.workers.get(id).is_some_and(|it| wanted(id, it) && has_room(it));
-        Some((first, near(first).filter(usable).unwrap_or(free)))
+        Some(Choice::Run(first, near(first).filter(usable).unwrap_or(free)))
     }
 
     /// A slice that is suspected of crashing workers runs alone, so it goes to the least loaded
     /// worker, which has the least to finish first.
-    fn choose_for_suspect(
-        &self,
-        cx: &Context<'_>,
-        stage: StageId,
-        slice: usize,
-    ) -> Option<(usize, WorkerId)> {
+    fn choose_for_suspect(&self, cx: &Context<'_>, stage: StageId, slice: usize) -> Option<Choice> {
         let except = self.ledger.original_holder(self.ledger.stage(stage), slice);
-        Some((slice, self.free_worker(cx, |_, _| true, |it| it.has_room(1, |_| false), except)?))
+        Some(Choice::Run(
+            slice,
+            self.free_worker(cx, |_, _| true, |it| it.has_room(1, |_| false), except)?,
+        ))
     }
 
     /// The least loaded worker that has room. Those that are not `wanted` are the last resort.
@@ -233,6 +335,14 @@ impl QueryExecution {
         Some(found?.0)
     }
 
+    /// For the worker that has just been given `manifest`.
+    fn route_for(&self, cx: &Context<'_>, manifest: &Manifest) -> Route {
+        if manifest.only.is_some() || !self.planner.spreads(manifest.exchange) {
+            return Route::new();
+        }
+        route_through(cx, self.ledger.newest_route(manifest.exchange))
+    }
+
     pub(super) fn dispatch(
         &mut self,
         cx: &mut Context<'_>,
@@ -251,24 +361,52 @@ impl QueryExecution {
         cx.workers.get(worker).inspect(|it| self.trace.expenses.began(attempt, begun, &it.hello));
         let planned = &self.ledger.stage(stage).stage;
         let writes = self.ledger.stage(stage).is_result() && self.planner.writes_files();
+        let (scan, build_tables) = (planned.scan.clone(), planned.build_tables.clone());
+        let positions = planned.slices[slice].positions.clone();
         let mut task = Task {
             // The driver fills in the disks that a write stores its files on.
             disks: writes.then(Vec::new),
+            place: planned.place_of(slice),
+            home: self.ledger.stage(stage).locality.home_of(slice, cx.workers),
+            own_keys: Vec::new(),
             query,
             stage,
             attempt,
             fragment: planned.fragment.clone(),
             slice: planned.slices[slice].slice.clone(),
+            build_files: Vec::new(),
             alone: self.poison.begin(attempt, &begun),
+            readers: self.ledger.likely_readers(stage, cx.workers.count(), cx.workers.slots()),
             due: cx.shares.rank(query, cx.workers.slots()).0,
         };
-        self.files.redirect(&mut task);
-        self.ledger.order_holders(cx, &mut task, &begun);
+        // A lookup that has committed is the result for good, so a lost page of it must be made whole.
+        if task.fragment.lookup().is_some()
+            && self.ledger.slice(stage, slice).places.is_some()
+            && let Source::Lookup(lookup) = &mut Arc::make_mut(&mut task.fragment).source
+        {
+            lookup.limits = None;
+        }
         cx.workers.assign(worker, (query, attempt));
         let task = without_broadcasts(task, &self.ledger.stage(stage).refused);
+        self.deployment.tell_moves(cx, worker, query, self.ledger.moves());
         for manifest in self.ledger.manifests_for(&task, worker) {
-            cx.send(worker, Order::Seal { query, manifest });
+            let route = self.route_for(cx, &manifest);
+            cx.send(worker, Order::Seal { query, manifest, route });
         }
-        cx.send(worker, Order::Run(task));
+        if scan.is_none() && build_tables.is_empty() {
+            return cx.send(worker, Order::Run(task));
+        }
+        let task = Box::new(ScanTask {
+            task,
+            scan,
+            positions,
+            build_tables,
+            refused: self.ledger.stage(stage).refused.clone(),
+            found: self.files.found(),
+            serving: cx.workers.serving_disks(),
+            own_disk: cx.workers.get(worker).map(|worker| worker.hello.disk.id),
+            raced: self.ledger.raced_by(&begun),
+        });
+        cx.actions.extend(task.own_disk.map(|_| Action::SendScan { worker, task }));
     }
 }

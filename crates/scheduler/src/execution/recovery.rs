@@ -1,8 +1,18 @@
 //! What a query does when attempts fail, or workers vanish.
 //!
+<<<<<<< main
 //! A failed attempt is made again elsewhere. A lost output is recomputed when a waiting slice needs it,
 //! from its lineage: the fragment and the slice that it was committed under. A worker that may yet come
 //! back is the subject of [`super::suspicion`].
+||||||| base
+//! A second attempt is harmless, so nothing waits for a verdict on a worker. Its attempts are made
+//! again elsewhere at once, and its outputs are recomputed when a waiting slice needs them, from their
+//! lineage: the fragment and the slice that they were committed under.
+=======
+//! The attempts of a worker that has left are made again elsewhere at once. Its outputs are recomputed
+//! when a waiting slice needs them, from their lineage: the fragment and the slice that they were
+//! committed under. For a worker that is only late, see [`super::late_holders`].
+>>>>>>> growth
 //!
 //! A broken link is not seen here, since a read goes round it. An output is called unreadable only
 //! when no node that was asked could get it from its holder.
@@ -35,12 +45,13 @@ const MAX_FAILURES_BY_FAULTS: u32 = 18;
 const MAX_STARTS: u32 = 8;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const PASSING_BACKOFF: Duration = Duration::from_millis(200);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
 impl QueryExecution {
     pub(super) fn failed(&mut self, cx: &mut Context<'_>, id: AttemptId, failure: Failure) {
         let reason = match failure {
-            Failure::Unreadable { .. } => DiscardReason::InputLost,
+            Failure::Unreadable { .. } | Failure::InputMoved => DiscardReason::InputLost,
             _ => DiscardReason::Failed,
         };
         let Some(attempt) = self.abandon(cx, id, reason) else { return };
@@ -72,10 +83,19 @@ impl QueryExecution {
                 Error::new(SqlState::OUT_OF_MEMORY, failure.to_string())
                     .with_hint("Run fewer queries at once, or raise --worker-memory.")
             }
+            Failure::Scattered { join } => {
+                if self.ledger.slice(attempt.stage, attempt.slice).places.is_none() {
+                    self.enter(cx, &Entry::Scattered(attempt.stage, join));
+                } else {
+                    self.ledger.refuse_broadcast(attempt.stage, join);
+                }
+                Error::internal(failure)
+            }
             Failure::Unreadable { exchange, attempt: writer, .. } => {
                 // The coordinator's own failure to fetch a result names no committed output.
                 let own = (writer == id).then_some(attempt.worker);
                 match own.or_else(|| self.ledger.holder_of(exchange, writer)) {
+<<<<<<< main
                     // Its silence explains the failure, which says nothing of what it holds.
                     Some(holder) if cx.is(holder, Liveness::Silent) => {
                         self.end_grace(cx, holder);
@@ -85,12 +105,30 @@ impl QueryExecution {
                         self.exclusions.exclude_holder(cx, holder);
                         self.trace.expenses.blame(holder, DiscardReason::Unreadable);
                         self.lose_outputs(cx, holder, Loss::Gone);
+||||||| base
+                if let Some(holder) = own.or_else(|| self.ledger.holder_of(exchange, writer)) {
+                    self.exclusions.exclude(cx, holder);
+                    self.trace.expenses.blame(holder, DiscardReason::Unreadable);
+                    self.lose_outputs(cx, holder);
+=======
+                    Some(holder) if cx.is(holder, Liveness::Silent) => {
+                        self.do_without_silent(cx, holder);
+                    }
+                    Some(holder) => {
+                        self.exclusions.exclude(cx, holder);
+                        self.trace.expenses.blame(holder, DiscardReason::Unreadable);
+                        self.lose_outputs(cx, holder);
+>>>>>>> growth
                     }
                     None => {}
                 }
                 unreadable()
             }
-            Failure::Interrupted(_) => unreadable(),
+            Failure::InputMoved => return,
+            Failure::Interrupted(_) => {
+                self.charge_cut_off_holders(cx, &attempt);
+                unreadable()
+            }
             Failure::NoCopy { file, error } => {
                 // If others can read the file, the trouble is this worker's.
                 let was_found = self.files.was_found(file);
@@ -117,6 +155,7 @@ impl QueryExecution {
                 }
                 error
             }
+            Failure::TooLarge | Failure::NeedsFiles(_) => Error::internal(failure),
             Failure::Cancelled => Error::internal(format!("{id} was cancelled by nobody")),
         };
         // A failure that rules out one more worker is that worker's, however many of them there are.
@@ -171,7 +210,19 @@ impl QueryExecution {
         Some(attempt)
     }
 
+<<<<<<< main
     /// Suspended attempts are given up too.
+||||||| base
+    fn abandon_where(
+=======
+    /// Gives up an attempt that has failed for a passing reason, and tries its stage again after a pause.
+    pub fn retry_soon(&mut self, cx: &mut Context<'_>, id: AttemptId, reason: DiscardReason) {
+        if let Some(attempt) = self.abandon(cx, id, reason) {
+            self.ledger.back_off(attempt.stage, cx.now + PASSING_BACKOFF);
+        }
+    }
+
+>>>>>>> growth
     pub(super) fn abandon_where(
         &mut self,
         cx: &mut Context<'_>,
@@ -202,25 +253,73 @@ impl QueryExecution {
                 entry.committed_on.contains(&attempt.worker) && entry.refused.is_empty();
             let needs = |(blocks, is_shared): (&Blocks, bool)| {
                 let read = blocks.outputs.start as usize..blocks.outputs.end as usize;
-                // Each worker has one of a relay's copies at the positions of the first.
-                let is_copied = || self.ledger.exchanges()[&blocks.exchange].copies > 1;
                 let positions = moved.get(&blocks.exchange).filter(|_| !(is_shared && has_built));
-                positions.is_some_and(|it| is_copied() || it.range(read).next().is_some())
+                positions.is_some_and(|it| it.range(read).next().is_some())
             };
             !self.releases.has_finished(attempt.slice, *id)
                 && entry.reads.iter().any(|exchange| moved.contains_key(exchange))
                 && blocks_of(&entry.stage.fragment, &entry.stage.slices[attempt.slice].slice)
                     .any(needs)
         });
+<<<<<<< main
         readers.map(|(&id, &attempt)| (id, attempt)).collect()
+||||||| base
+        for id in doomed.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.abandon(cx, id, DiscardReason::InputLost);
+        }
+    }
+
+    /// Gives up the attempts and outputs of a worker that has left, fallen silent, been cut off or
+    /// been found slow to serve.
+    pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        let (what, reason) = match cx.workers.get(worker) {
+            Some(it) if it.liveness == Liveness::Silent => {
+                ("fell silent", DiscardReason::WorkerSilent)
+            }
+            Some(it) if it.cut_off => ("was cut off from its peers", DiscardReason::WorkerCutOff),
+            Some(_) => ("was slow to serve its outputs", DiscardReason::WorkerSlow),
+            None => ("left", DiscardReason::WorkerLeft),
+        };
+        self.trace.fault(cx.now, Some(worker), what);
+        self.trace.expenses.blame(worker, reason);
+        self.abandon_where(cx, reason, |_, attempt| attempt.worker == worker);
+        self.lose_outputs(cx, worker);
+=======
+        for id in doomed.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.abandon(cx, id, DiscardReason::InputLost);
+        }
+    }
+
+    /// Gives up the attempts and outputs of a worker whose stream has ended.
+    pub fn worker_left(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        self.trace.fault(cx.now, Some(worker), "left");
+        self.trace.expenses.blame(worker, DiscardReason::WorkerLeft);
+        self.abandon_where(cx, DiscardReason::WorkerLeft, |_, attempt| attempt.worker == worker);
+        self.lose_outputs(cx, worker);
+>>>>>>> growth
     }
 
     /// Marks the outputs of `holder` as lost, and stops their readers.
+<<<<<<< main
     pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId, loss: Loss) {
+||||||| base
+    pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
+        let loss = if cx.is(holder, Liveness::Active) && !self.exclusions.is_excluded(holder) {
+            Loss::Avoided
+        } else if holder == NOBODY || cx.is(holder, Liveness::Silent) {
+            Loss::Silent
+        } else {
+            Loss::Gone
+        };
+=======
+    pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
+        let loss = if holder == NOBODY { Loss::Silent } else { Loss::Gone };
+>>>>>>> growth
         let moved = self.ledger.lose_outputs(holder, loss);
         self.stop_readers(cx, &moved);
     }
 
+<<<<<<< main
     /// Replaces the copies that a draining worker has of unrepeatable outputs, so that its leaving is not
     /// the first of two faults. That takes two other workers.
     pub fn prepare_for_leaving(&mut self, cx: &Context<'_>, leaver: WorkerId) {
@@ -231,6 +330,14 @@ impl QueryExecution {
         }
     }
 
+||||||| base
+    /// A worker that was silent or cut off is back.
+    pub fn welcome_back(&mut self, worker: WorkerId) {
+        self.ledger.restore_outputs(worker);
+    }
+
+=======
+>>>>>>> growth
     /// Whether all that a stage reads is there. If not, sets about recomputing it.
     pub(super) fn ensure_inputs(&mut self, cx: &mut Context<'_>, stage: StageId) -> bool {
         let relied_on = self.ledger.relied_on_by(stage);
@@ -250,26 +357,49 @@ impl QueryExecution {
                 self.ledger.resume_relay(id);
                 return false;
             }
+<<<<<<< main
             is_whole &= !entry.lost.iter().any(|&it| outputs.contains(&entry.outputs[it]));
             let missing = entry.unattended.iter().map(|&position| &entry.outputs[position]);
             lost.extend(missing.filter(|it| outputs.contains(it)).map(|it| (id, it.clone())));
+||||||| base
+            let missing = entry.lost.iter().map(|&position| &entry.outputs[position]);
+            lost.extend(missing.filter(|it| outputs.contains(it)).map(|it| (id, it.clone())));
+=======
+            is_whole &= !self.ledger.has_lost(id, &outputs);
+            lost.extend(self.ledger.unattended(id, &outputs).into_iter().map(|it| (id, it)));
+>>>>>>> growth
         }
         // Later stages go first: once a lost output is being recomputed, it no longer counts as an
         // effect of the lost unrepeatable output that it was made from.
         lost.sort_by_key(|(_, output)| Reverse(output.stage));
-        let starts = self.starts;
-        for (exchange, output) in &lost {
-            if self.starts == starts
-                && matches!(
-                    self.ledger.slice(output.stage, output.slice).state,
-                    SliceState::Committed { .. }
-                )
-            {
-                self.recompute(cx, *exchange, output);
-            }
-        }
+        self.recompute(cx, &lost);
         let awaits_restart = cx.workers.is_one_restarting(cx.now);
         is_whole && (nobody || self.ledger.ensure_replicas(stage, only, awaits_restart))
+    }
+
+    /// Has the slices that wrote these outputs run again, in this order.
+    pub(super) fn recompute(&mut self, cx: &mut Context<'_>, lost: &[(ExchangeId, OutputEntry)]) {
+        let (starts, mut given_up) = (self.starts, Moved::new());
+        for (exchange, output) in lost {
+            let state = &self.ledger.slice(output.stage, output.slice).state;
+            if matches!(state, SliceState::Committed { .. }) {
+                self.reopen(cx, *exchange, output, &mut given_up);
+            }
+            if self.starts != starts {
+                return;
+            }
+        }
+<<<<<<< main
+        let awaits_restart = cx.workers.is_one_restarting(cx.now);
+        is_whole && (nobody || self.ledger.ensure_replicas(stage, only, awaits_restart))
+||||||| base
+        let awaits_restart = cx.workers.is_one_restarting(cx.now);
+        lost.is_empty() && (nobody || self.ledger.ensure_replicas(stage, only, awaits_restart))
+=======
+        if !given_up.is_empty() {
+            self.stop_readers(cx, &given_up);
+        }
+>>>>>>> growth
     }
 
     /// Unrepeatable rows that later work depends on are gone for good. So the query starts over, or
@@ -333,14 +463,20 @@ impl QueryExecution {
         })
     }
 
-    /// Has the slice that wrote a lost output run again, unless that could change the answer.
-    pub(super) fn recompute(
+    /// Has the slice that wrote a lost output run again, unless that could change the answer. Adds
+    /// the places of the outputs that can no longer be read to `given_up`.
+    fn reopen(
         &mut self,
         cx: &mut Context<'_>,
         exchange: ExchangeId,
         output: &OutputEntry,
+        given_up: &mut Moved,
     ) {
         let entry = self.ledger.stage(output.stage);
+        let is_page = entry.is_result() && exchange == entry.stage.fragment.sink.exchange;
+        if entry.stage.repeats(exchange) && !is_page && cx.is(output.holder, Liveness::Silent) {
+            return self.ledger.want_second_source(output.stage, output.slice, output.holder);
+        }
         let places = entry.slices[output.slice].places.clone().unwrap_or_default();
         let reads_it =
             |reads: &BTreeSet<ExchangeId>| places.iter().any(|place| reads.contains(&place.0));
@@ -378,6 +514,14 @@ impl QueryExecution {
                 readers.contains(&it.stage) || copiers.contains(&it.stage)
             });
         }
+<<<<<<< main
+||||||| base
+        self.ledger.reopen(output.stage, output.slice);
+        self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
+=======
+        self.ledger.reopen(output.stage, output.slice);
+        places.iter().for_each(|&(id, at)| _ = given_up.entry(id).or_default().insert(at));
+>>>>>>> growth
         self.trace.expenses.recompute(output.stage, output.slice, output.holder);
         self.totals.attempts_retried += 1;
         if is_interchangeable && self.suspicions.has(output.holder) {

@@ -9,6 +9,7 @@ use pivotwell_protocol::{AttemptId, Counts};
 use super::QueryExecution;
 use crate::context::Context;
 use crate::ledger::{Attempt, SliceState};
+use crate::shares::Length;
 use crate::stragglers::LAST_WAVE;
 use crate::workers::Worker;
 
@@ -17,13 +18,16 @@ const FAR_LATER: u32 = 16;
 /// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
 const SHORTEST_TELLING: Duration = Duration::from_millis(10);
 const FEWEST_TELLING: u32 = 3;
+/// A query that runs more attempts has them examined in turns. Its slices are long anyway.
+const EXAMINED_A_TICK: usize = 2048;
 
 impl QueryExecution {
     /// Compares the worker of an attempt that is about to commit with the others, and the workers
     /// of the other attempts at its slice with that one.
     pub(super) fn judge(&mut self, cx: &mut Context<'_>, won: &Attempt, counts: &Counts) {
         let entry = self.ledger.stage(won.stage);
-        cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy);
+        let growth = entry.slices[won.slice].weight.max(1.0);
+        cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy.div_f64(growth));
         if entry.timing.commits >= FEWEST_TELLING
             && let Some(usual) = entry.usual(won.slice, entry.timing.busy.as_secs_f64())
             && usual > SHORTEST_TELLING.as_secs_f64()
@@ -41,6 +45,15 @@ impl QueryExecution {
         }
     }
 
+    /// In seconds, if `attempt` is a short query's only one at its slice, and its worker has gone quiet.
+    fn time_on_a_quiet_worker(&self, cx: &Context<'_>, attempt: &Attempt) -> Option<f64> {
+        let state = &self.ledger.slice(attempt.stage, attempt.slice).state;
+        let is_at_risk = cx.workers.get(attempt.worker)?.is_quiet(cx.now)
+            && matches!(state, SliceState::Running { attempts } if attempts.len() == 1)
+            && cx.shares.length(self.term.query, cx.workers.slots()) != Length::Long;
+        is_at_risk.then(|| (cx.now - attempt.started_at).as_secs_f64())
+    }
+
     /// Starts a speculative attempt for each of the slices that will end last.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
         if self.files.hold_up_the_query()
@@ -52,18 +65,38 @@ impl QueryExecution {
         // A running attempt may already have read an output that has since been lost. A speculative
         // attempt could not read it.
         let is_whole = |id| self.ledger.exchanges().get(id).is_none_or(|it| it.lost.is_empty());
+<<<<<<< main
         let raceable = |&(&id, it): &(&AttemptId, &Attempt)| {
             !self.releases.is_unfetched(it.slice, id)
                 && self.ledger.stage(it.stage).reads.iter().all(is_whole)
         };
         let late = self.ledger.attempts().iter().filter(raceable).filter_map(|(_, attempt)| {
             Some((self.ledger.stage(attempt.stage).lateness(attempt, cx)?, *attempt))
+||||||| base
+        let raceable = |it: &&Attempt| self.ledger.stage(it.stage).reads.iter().all(is_whole);
+        let late = self.ledger.attempts().values().filter(raceable).filter_map(|attempt| {
+            Some((self.ledger.stage(attempt.stage).lateness(attempt, cx)?, *attempt))
+=======
+        let raceable = |it: &&Attempt| self.ledger.stage(it.stage).reads.iter().all(is_whole);
+        let mut due = self.ledger.attempts().range(self.next_to_examine..);
+        let examined = due.by_ref().take(EXAMINED_A_TICK).map(|(_, attempt)| attempt);
+        let late = examined.filter(raceable).filter_map(|attempt| {
+            let lateness = self.ledger.stage(attempt.stage).lateness(attempt, cx);
+            Some((lateness.or_else(|| self.time_on_a_quiet_worker(cx, attempt))?, *attempt))
+>>>>>>> growth
         });
         let mut late: Vec<_> = late.collect();
+        self.next_to_examine = due.next().map(|(&id, _)| id).unwrap_or_default();
         late.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let is_short = cx.shares.length(self.term.query, cx.workers.slots()) != Length::Long;
         for (_, attempt) in late {
+            // A replica on the worker that has the original would be lost with it.
+            let original =
+                self.ledger.original_holder(self.ledger.stage(attempt.stage), attempt.slice);
             let wanted = |id, it: &Worker| {
                 id != attempt.worker
+                    && Some(id) != original
+                    && !(is_short && it.is_quiet(cx.now))
                     && self.exclusions.favours(id, cx.now)
                     && it.slowness.factor() < LAST_WAVE
             };
@@ -79,6 +112,7 @@ impl QueryExecution {
             let holder = holder.map(|(id, _)| id);
             if let Some(worker) =
                 holder.or_else(|| self.free_worker(cx, wanted, has_room, Some(attempt.worker)))
+                && Some(worker) != original
             {
                 self.dispatch(cx, attempt.stage, attempt.slice, worker);
             }

@@ -72,7 +72,8 @@ impl Replayed {
         let (mut query, mut takeover) =
             (QueryExecution::new(term, planner, program, true), Takeover::default());
         let (workers, shares, actions) = &mut Default::default();
-        let cx = &mut Context { now: Duration::ZERO, workers, shares, actions };
+        let (now, reboot_wait) = Default::default();
+        let cx = &mut Context { now, reboot_wait, workers, shares, actions };
         let checkpoint = client.and_then(|it| it.checkpoint);
         // The most rows that the client can have been given from this journal, as it now stands.
         let mut vouched_for = Rows(0);
@@ -114,6 +115,10 @@ impl Replayed {
         query.ledger.number_attempts_from(term.first_attempt());
         query.takeover = Some(takeover);
         Ok(Self(query))
+    }
+
+    pub fn planner(&self) -> &Planner {
+        &self.0.planner
     }
 
     /// The journal holds no costs, so the new owner is told those of the earlier ones.
@@ -205,7 +210,13 @@ impl QueryExecution {
             needless.into_iter().map(|attempt| (attempt, worker)).collect(),
             DiscardReason::Takeover,
         );
+<<<<<<< main
         self.ledger.restore_outputs(worker);
+||||||| base
+        self.welcome_back(worker);
+=======
+        self.welcome_back(cx, worker);
+>>>>>>> growth
         self.tend_takeover(cx);
     }
 
@@ -272,7 +283,7 @@ impl QueryExecution {
         };
         let output = self.ledger.exchanges()[&exchange].outputs[position].clone();
         if output.attempt == page.attempt {
-            return self.recompute(cx, exchange, &output);
+            return self.recompute(cx, &[(exchange, output)]);
         }
         if output.rows != page.size.rows {
             return self.fail(page_lost());

@@ -124,6 +124,7 @@ impl Expenses {
                 bytes_received: it.traffic.received,
                 peers: it.traffic.peers,
                 detours: it.traffic.detours,
+                files: it.traffic.files,
             }
         });
         let mut workers: Vec<_> = workers.collect();

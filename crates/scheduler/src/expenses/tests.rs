@@ -118,3 +118,21 @@ fn a_million_attempts_on_a_thousand_workers_leave_bounded_memory() {
     assert!(it.stages.values().all(|stage| stage.hot_keys.len() <= MAX_HOT_KEYS));
     assert!(it.workers.values().all(|worker| worker.efforts.len() <= MAX_STAGES + 1));
 }
+
+#[test]
+fn a_slice_that_is_raced_counts_its_scanned_bytes_once() {
+    let scan = |expenses: &mut Expenses, id, bytes| {
+        let usage = AttemptUsage { scanned: Bytes(bytes), ..AttemptUsage::default() };
+        let attempts = vec![(AttemptId(id), StageId(0), usage)];
+        expenses.used(WorkerId(id), Usage { attempts, ..Usage::default() });
+    };
+    let it = &mut Expenses::default();
+    for (id, bytes) in [(0, 100), (1, 60)] {
+        begin(it, id, 0, 0, id);
+        scan(it, id, bytes);
+    }
+    it.committed(SECOND, AttemptId(0), Rows(0));
+    it.dismissed(SECOND, AttemptId(1), DiscardReason::Outrun);
+    scan(it, 1, 40);
+    assert_eq!(it.costs().bytes_scanned, Bytes(100));
+}

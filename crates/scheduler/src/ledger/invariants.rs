@@ -4,10 +4,15 @@
 //! 2. The attempts that may commit are exactly those of the running slices.
 //! 3. Each output is at the one place that its slice has in that exchange, so no rows count twice.
 //! 4. An output is that of its slice's committed attempt, or a replica of it. While the slice is being
-//!    recomputed, the output is marked as lost.
+//!    recomputed, the output is marked as lost, unless that is for a second source.
 //! 5. A relay's count of unwritten outputs is right, since its readers start when that is zero.
+<<<<<<< main
 //! 6. A lost output whose slice is still committed is listed as unattended, or nothing would bring it back.
 //! 7. Only a slice that waits or runs has work in reserve, so none of that can stand beside a commit.
+||||||| base
+=======
+//! 6. A lost output whose slice is committed is listed as unattended, or nobody would recompute it.
+>>>>>>> growth
 //!
 //! A check visits every slice and output. So a query makes one only after as many changes as it has
 //! slices, which adds a constant cost to each change, and once more before it reports success.
@@ -63,6 +68,10 @@ impl Ledger {
             is_wanting != entry.waiting.is_empty() || entry.slices.is_empty(),
             "is wrongly listed as wanting, or not",
         )?;
+        require(
+            entry.stage.uncut() == 0 || is_wanting,
+            "has uncut slices that nobody will ask for",
+        )?;
         for (slice, slice_entry) in entry.slices.iter().enumerate() {
             let SliceState::Running { attempts } = &slice_entry.state else { continue };
             let is_own =
@@ -83,19 +92,32 @@ impl Ledger {
             let writer = writer.ok_or("has an output of no slice")?;
             let place = writer.places.iter().flatten().find(|place| place.0 == id);
             require(place == Some(&(id, position)), "has an output away from its slice's place")?;
+            let is_lost = entry.lost.contains(&position);
+            let is_committed = matches!(writer.state, SliceState::Committed { .. });
+            require(
+                !(is_lost && is_committed) || entry.unattended.contains(&position),
+                "has a lost output that is overlooked",
+            )?;
             match writer.state {
+<<<<<<< main
                 _ if entry.copies > 0 && output.address.is_empty() => unwritten += 1,
                 SliceState::Committed { .. }
                     if entry.lost.contains(&position) != entry.unattended.contains(&position) =>
                 {
                     return Err("lists the wrong outputs as unattended");
+||||||| base
+                _ if entry.copies > 0 && output.address.is_empty() => unwritten += 1,
+=======
+                _ if self.stages[&output.stage].stage.is_relay && output.address.is_empty() => {
+                    unwritten += 1
+>>>>>>> growth
                 }
                 SliceState::Committed { attempt } => require(
-                    output.attempt == attempt || entry.unrepeatable,
+                    output.attempt == attempt || output.was_copied || entry.unrepeatable,
                     "has an output of an attempt that is not the committed one",
                 )?,
                 SliceState::Waiting | SliceState::Running { .. } => require(
-                    entry.lost.contains(&position),
+                    is_lost || self.first_holder(output.stage, output.slice).is_some(),
                     "has a readable output whose slice is being recomputed",
                 )?,
                 SliceState::Retired => {}
@@ -125,7 +147,7 @@ mod tests {
     fn sound() -> Ledger {
         let mut ledger = Ledger::default();
         let [first, _] = [0, 1].map(|id| {
-            ledger.add_stage(stage(id, None));
+            ledger.add_stage(stage(id, false));
             let (stage, worker) = (StageId(id), WorkerId(0));
             ledger.begin(Attempt { stage, slice: 0, worker, started_at: Duration::ZERO })
         });
@@ -141,7 +163,13 @@ mod tests {
     #[test]
     fn each_broken_invariant_is_an_internal_error_that_names_it() {
         type Damage = fn(&mut Ledger);
+<<<<<<< main
         let damages: [(Damage, &str); 10] = [
+||||||| base
+        let damages: [(Damage, &str); 8] = [
+=======
+        let damages: [(Damage, &str); 9] = [
+>>>>>>> growth
             (|it| _ = it.stages.get_mut(&StageId(0)).unwrap().waiting.insert(0), "as waiting"),
             (|it| _ = it.wanting.insert(StageId(1)), "as wanting"),
             (|it| it.attempts.clear(), "cannot commit"),
@@ -152,6 +180,7 @@ mod tests {
             (|it| written(it).outputs.extend_from_within(..), "away from"),
             (|it| written(it).outputs[0].attempt = AttemptId(9), "not the committed one"),
             (|it| _ = it.set(StageId(0), 0, SliceState::Waiting), "being recomputed"),
+            (|it| _ = written(it).lost.insert(0), "overlooked"),
             (|it| written(it).unwritten = 1, "unwritten"),
             (|it| _ = written(it).lost.insert(0), "unattended"),
             (

@@ -2,11 +2,15 @@
 //!
 //! A lost output keeps its position in its exchange. It becomes readable again when its holder returns,
 //! when a replica takes its place, or when its slice commits again.
+//!
+//! While its holder may still serve it, a repeatable output is not given up. Its slice runs again for a
+//! *second source*, which takes the output's place when it commits, and can be called off until then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{AttemptId, ExchangeId, StageId, WorkerId};
 
+use super::replicas::Outputs;
 use super::{Ledger, OutputEntry, SliceState};
 
 /// For each exchange, the positions of the outputs that are no longer where its readers were told.
@@ -15,18 +19,24 @@ pub type Moved = BTreeMap<ExchangeId, BTreeSet<usize>>;
 /// What has become of a holder.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Loss {
-    /// It answers, but is slow or cut off. Its unrepeatable outputs are still read from it.
-    Avoided,
     /// It does not answer, and may come back with its outputs.
     Silent,
     /// It has left, or has failed a read.
     Gone,
 }
 
+/// The committed attempt that a slice goes back to if its second source is called off.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FirstSource {
+    attempt: AttemptId,
+    holder: WorkerId,
+}
+
 impl Ledger {
     /// Replaces each output of `holder` by its replica, or else marks it as lost.
     pub fn lose_outputs(&mut self, holder: WorkerId, loss: Loss) -> Moved {
         let mut moved = Moved::new();
+<<<<<<< main
         let lengths = self.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
         for (id, length) in lengths.collect::<Vec<_>>() {
             for position in 0..length {
@@ -42,21 +52,115 @@ impl Ledger {
                 if replaced || is_lost {
                     moved.entry(id).or_default().insert(position);
                 }
+||||||| base
+        let lengths = self.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
+        for (id, length) in lengths.collect::<Vec<_>>() {
+            for position in 0..length {
+                let replaced = self.fall_back((id, position), holder, loss != Loss::Gone);
+                let exchange = self.exchanges.entry(id).or_default();
+                let output = &exchange.outputs[position];
+                if replaced
+                    || output.holder == holder
+                        && output.rows.0 > 0
+                        && (loss != Loss::Avoided || self.stages[&output.stage].stage.repeats(id))
+                        && exchange.lost.insert(position)
+                {
+                    moved.entry(id).or_default().insert(position);
+                }
+=======
+        let is_affected = |output: &OutputEntry| {
+            output.holder == holder || output.replica.as_ref().is_some_and(|it| it.holder == holder)
+        };
+        let affected = self.exchanges.iter().flat_map(|(&id, entry)| {
+            let outputs = entry.outputs.iter().enumerate();
+            outputs.filter(|it| is_affected(it.1)).map(move |(position, _)| (id, position))
+        });
+        for (id, position) in affected.collect::<Vec<_>>() {
+            let replaced = self.fall_back((id, position), holder, loss == Loss::Silent);
+            let exchange = self.exchanges.entry(id).or_default();
+            let output = &exchange.outputs[position];
+            let is_lost = output.holder == holder && output.rows.0 > 0;
+            if is_lost {
+                exchange.lost.insert(position);
+                exchange.unattended.insert(position);
+            }
+            if replaced || is_lost {
+                moved.entry(id).or_default().insert(position);
+>>>>>>> growth
             }
         }
         moved
     }
 
-    /// Makes the lost outputs of `holder` readable again, but for those that are being recomputed.
+    /// Makes the lost outputs of `holder` readable again, but for those that have been given up.
     pub fn restore_outputs(&mut self, holder: WorkerId) {
         let stands = |output: &OutputEntry| {
-            let state = &self.stages[&output.stage].slices[output.slice].state;
-            output.holder == holder && matches!(state, SliceState::Committed { .. })
+            let state = || &self.stages[&output.stage].slices[output.slice].state;
+            output.holder == holder
+                && (matches!(state(), SliceState::Committed { .. })
+                    || self.second_sources.contains_key(&(output.stage, output.slice)))
         };
         for exchange in self.exchanges.values_mut() {
             for position in exchange.unattended.extract_if(.., |&it| stands(&exchange.outputs[it]))
             {
                 exchange.lost.remove(&position);
+            }
+        }
+    }
+
+    /// Whether any of these outputs of `exchange` cannot be read at present.
+    pub fn has_lost(&self, exchange: ExchangeId, outputs: &Outputs) -> bool {
+        let entry = self.exchanges.get(&exchange);
+        entry.is_some_and(|it| it.lost.iter().any(|&at| outputs.contains(&it.outputs[at])))
+    }
+
+    /// Those of these outputs that are lost, and whose slices have not been reopened.
+    pub fn unattended(&mut self, exchange: ExchangeId, outputs: &Outputs) -> Vec<OutputEntry> {
+        let Some(entry) = self.exchanges.get_mut(&exchange) else { return Vec::new() };
+        entry.unattended.retain(|position| {
+            let OutputEntry { stage, slice, .. } = entry.outputs[*position];
+            entry.lost.contains(position)
+                && matches!(self.stages[&stage].slices[slice].state, SliceState::Committed { .. })
+        });
+        let unattended = entry.unattended.iter().map(|&position| &entry.outputs[position]);
+        unattended.filter(|output| outputs.contains(output)).cloned().collect()
+    }
+
+    /// The committed slices whose outputs in `exchange` are with `holder`, and can have a second source.
+    pub fn replaceable(&self, exchange: ExchangeId, holder: WorkerId) -> Vec<(StageId, usize)> {
+        let outputs = self.exchanges.get(&exchange).into_iter().flat_map(|entry| &entry.outputs);
+        let held = outputs.filter(|output| output.holder == holder && output.rows.0 > 0);
+        let replaceable = held.map(|it| (it.stage, it.slice)).filter(|&(stage, slice)| {
+            self.stages[&stage].stage.repeats(exchange)
+                && matches!(self.slice(stage, slice).state, SliceState::Committed { .. })
+        });
+        replaceable.collect()
+    }
+
+    /// Has a committed slice run again, while its outputs on `holder` stay as they are.
+    pub fn want_second_source(&mut self, stage: StageId, slice: usize, holder: WorkerId) {
+        if let SliceState::Committed { attempt } = self.slice(stage, slice).state {
+            self.second_sources.insert((stage, slice), FirstSource { attempt, holder });
+            self.set(stage, slice, SliceState::Waiting);
+        }
+    }
+
+    /// The holder of the slice's outputs, if the slice is to make a second source for them.
+    pub fn first_holder(&self, stage: StageId, slice: usize) -> Option<WorkerId> {
+        self.second_sources.get(&(stage, slice)).map(|first| first.holder)
+    }
+
+    pub fn has_second_sources_for(&self, holder: WorkerId) -> bool {
+        self.second_sources.values().any(|first| first.holder == holder)
+    }
+
+    /// Calls off the second sources for the outputs of `holder`. None of them may be running.
+    pub fn call_off_second_sources(&mut self, holder: WorkerId) {
+        let called_off = self.second_sources.extract_if(.., |_, first| first.holder == holder);
+        for ((stage, slice), FirstSource { attempt, .. }) in called_off.collect::<Vec<_>>() {
+            self.set(stage, slice, SliceState::Committed { attempt });
+            for &(id, position) in self.stages[&stage].slices[slice].places.iter().flatten() {
+                self.exchanges.entry(id).and_modify(|it| _ = it.unattended.insert(position));
             }
         }
     }

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    Blocks, ExchangeId, Fragment, Manifest, OutputLocation, Piece, Rows, Slice, Task, WorkerId,
+    Blocks, Bytes, ExchangeId, Fragment, Manifest, OutputLocation, Piece, Rows, Slice, StageId,
+    Task, WorkerId, places_on_route,
 };
 
 use super::{ExchangeEntry, Ledger, OutputEntry};
@@ -17,15 +18,43 @@ const FEW_OUTPUTS: usize = 32;
 /// So is one of which a task reads more than one part in this many.
 const MUCH_DIVISOR: usize = 4;
 
+/// About how the planner cuts a shuffle.
+const READERS_A_SLOT: u32 = 4;
+const BYTES_A_CALL: Bytes = Bytes::mib(2);
+const BYTES_A_READER: std::ops::Range<Bytes> = Bytes::mib(32)..Bytes::mib(512);
+
 /// The manifests of an exchange that workers have, since it last changed.
 #[derive(Debug, Default)]
 pub struct Published {
     whole: Option<Arc<Manifest>>,
     /// For each worker, the positions that its manifest is limited to.
     sent: BTreeMap<WorkerId, Option<Vec<u32>>>,
+    /// The workers that have the whole manifest, by their places on a [`Route`](pivotwell_protocol::Route).
+    tree: Vec<WorkerId>,
+}
+
+impl Published {
+    /// An output has moved. Workers keep their manifests, since they are told of the move.
+    pub fn amend(&mut self) {
+        self.whole = None;
+    }
 }
 
 impl Ledger {
+    /// How many tasks are likely to read what `stage` writes, going by what has committed so far.
+    pub fn likely_readers(&self, stage: StageId, workers: usize, slots: u32) -> u32 {
+        let entry = self.stage(stage);
+        let written = self.exchanges.get(&entry.stage.fragment.sink.exchange);
+        let bytes = written.map_or(0, |it| {
+            let each = it.bytes.0 / it.outputs.len().max(1) as u64;
+            it.bytes.0.saturating_add(each.saturating_mul(entry.backlog() as u64))
+        });
+        let each =
+            (BYTES_A_CALL.0 * workers as u64).clamp(BYTES_A_READER.start.0, BYTES_A_READER.end.0);
+        let for_size = u32::try_from(bytes / each).unwrap_or(u32::MAX);
+        for_size.max(READERS_A_SLOT * slots)
+    }
+
     /// The manifests that `worker` lacks for `task`.
     pub fn manifests_for(&mut self, task: &Task, worker: WorkerId) -> Vec<Arc<Manifest>> {
         let mut read: BTreeMap<ExchangeId, Vec<&Blocks>> = BTreeMap::new();
@@ -37,6 +66,13 @@ impl Ledger {
         });
         manifests.collect()
     }
+
+    /// The route of the worker that was the last to be given the whole manifest of `exchange`.
+    pub fn newest_route(&self, exchange: ExchangeId) -> impl Iterator<Item = (usize, WorkerId)> {
+        let tree = &self.exchanges[&exchange].published.tree;
+        let places = tree.len().checked_sub(1).into_iter().flat_map(places_on_route);
+        places.map(|place| (place, tree[place]))
+    }
 }
 
 impl ExchangeEntry {
@@ -46,20 +82,14 @@ impl ExchangeEntry {
         read: &[&Blocks],
         worker: WorkerId,
     ) -> Option<Arc<Manifest>> {
-        let Published { whole, sent } = &mut self.published;
+        let Published { whole, sent, tree } = &mut self.published;
         if sent.get(&worker) == Some(&None) {
             return None;
-        }
-        if self.copies > 1 {
-            // Workers take the copies in turn. Each is told of its own, as if there were no other.
-            let length = self.outputs.len() / self.copies;
-            let own = self.outputs.iter().skip(sent.len() % self.copies * length).take(length);
-            sent.insert(worker, None);
-            return Some(Arc::new(manifest(id, own, None)));
         }
         let wanted: usize = read.iter().map(|blocks| blocks.outputs.len()).sum();
         if self.outputs.len() <= FEW_OUTPUTS || wanted * MUCH_DIVISOR > self.outputs.len() {
             sent.insert(worker, None);
+            tree.push(worker);
             let make = || Arc::new(manifest(id, self.outputs.iter(), None));
             return Some(whole.get_or_insert_with(make).clone());
         }
@@ -89,8 +119,11 @@ pub fn blocks_of<'a>(
         side.filter(move |it| whole || it.within(&slice.buckets).is_some())
             .map(move |it| (it, whole))
     });
-    let filters = fragment.runtime_filters().iter().flat_map(|it| &it.side);
-    source.chain(builds).chain(filters.map(|blocks| (blocks, true)))
+    let filters = fragment.all_runtime_filters().flat_map(|it| &it.side);
+    source
+        .chain(fragment.window_edges().map(|edges| (edges, false)))
+        .chain(builds)
+        .chain(filters.map(|blocks| (blocks, true)))
 }
 
 fn manifest<'a>(

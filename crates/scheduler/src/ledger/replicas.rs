@@ -4,6 +4,8 @@
 //! its outputs, and all that the same slices wrote elsewhere. The *copier* is a stage like any
 //! other, but the scheduler makes it and the planner does not know of it. When a holder is lost, the
 //! replica takes the output's place, and is copied in turn.
+//!
+//! A repeatable output is copied only on request, and no reader waits for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,11 +13,11 @@ use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Stage};
 use pivotwell_protocol::{
-    ALL_BUCKETS, AttemptId, Blocks, ExchangeId, Fragment, Layout, Piece, PlanVersion, Selection,
-    Sink, Slice as Input, Source, StageId, WorkerId,
+    ALL_BUCKETS, AttemptId, Blocks, ExchangeId, Fragment, Layout, Piece, PlanVersion, Rows,
+    Selection, Sink, Slice as Input, Source, StageId, WorkerId,
 };
 
-use super::{Dismissed, Ledger, OutputEntry, SliceEntry, SliceState, StageEntry};
+use super::{Attempt, Dismissed, Ledger, OutputEntry, SliceEntry, SliceState, StageEntry};
 use crate::journal::Entry;
 
 /// Where a second copy of an output is.
@@ -56,7 +58,7 @@ pub fn copier_of(exchange: ExchangeId) -> StageId {
 }
 
 pub fn is_copier(stage: StageId) -> bool {
-    stage.0 > u32::MAX / 2
+    stage > super::LAST_PLANNED_STAGE
 }
 
 impl Ledger {
@@ -104,7 +106,8 @@ impl Ledger {
         }
         let (version, mut copied) = (reader.stage.version, true);
         for (exchange, outputs) in self.relied_on_by(stage) {
-            let Some(entry) = self.exchanges.get_mut(&exchange) else { continue };
+            let entry = self.exchanges.get_mut(&exchange).filter(|entry| entry.unrepeatable);
+            let Some(entry) = entry else { continue };
             entry.went_without |= only.is_some() && !returning;
             let is_due =
                 |output: &OutputEntry| outputs.contains(output) && Some(output.holder) != only;
@@ -119,12 +122,82 @@ impl Ledger {
             };
             copied &= !entry.unreplicated.iter().any(is_awaited);
             let Some(copier) = self.stages.get(&copier_of(exchange)) else { continue };
-            copied &= entry.copiers.iter().all(|(position, &slice)| {
-                matches!(copier.slices[slice].state, SliceState::Committed { .. })
-                    || !is_awaited(position)
-            });
+            let running = self.attempts.values().filter(|it| it.stage == copier.stage.id);
+            let mut open = copier.waiting.iter().copied().chain(running.map(|it| it.slice));
+            let positions = copier.copying.as_deref().unwrap_or_default();
+            copied &= !open.any(|slice| is_awaited(&positions[slice]));
         }
         copied
+    }
+
+    /// Whether a copier can make outputs just like those of `exchange`. It needs the keys of their
+    /// layout.
+    pub fn can_copy(&self, exchange: ExchangeId) -> bool {
+        let entry = self.exchanges.get(&exchange).filter(|it| it.unwritten == 0);
+        let Some(first) = entry.and_then(|entry| entry.outputs.first()) else { return false };
+        let sink = sink_for(&self.stages[&first.stage].stage.fragment, exchange);
+        match &sink.layout {
+            Layout::Hashed(keys) => keys.iter().all(|key| sink.columns.contains(key)),
+            Layout::Sorted(keys) => keys.iter().all(|key| sink.columns.contains(&key.column)),
+            Layout::Result | Layout::Discarded => false,
+        }
+    }
+
+    /// Has each `chosen` output of an exchange that [can be copied](Self::can_copy) copied to another
+    /// worker, unless it has a replica.
+    pub fn want_replicas(&mut self, exchange: ExchangeId, chosen: impl Fn(&OutputEntry) -> bool) {
+        let entry = &self.exchanges[&exchange];
+        let lacking = entry.outputs.iter().enumerate().filter(|(position, it)| {
+            chosen(it) && it.rows.0 > 0 && it.replica.is_none() && !entry.lost.contains(position)
+        });
+        let lacking =
+            lacking.map(|(position, it)| (position, self.stages[&it.stage].stage.version));
+        for (position, version) in lacking.collect::<Vec<_>>() {
+            self.ask_for_copy(exchange, position, version);
+            let (copier, slice) =
+                (copier_of(exchange), self.exchanges[&exchange].copiers[&position]);
+            if let SliceState::Committed { .. } | SliceState::Retired =
+                self.slice(copier, slice).state
+            {
+                self.set(copier, slice, SliceState::Waiting);
+            }
+        }
+    }
+
+    /// Gives up the copies of repeatable outputs that have not begun, unless they are `wanted`.
+    pub fn retire_copies(&mut self, wanted: impl Fn(ExchangeId) -> bool) {
+        let copiers = self.wanting.iter().map(|id| &self.stages[id]).filter(|entry| {
+            entry.copying.is_some()
+                && !self.copies_unrepeatable(entry)
+                && !wanted(entry.stage.fragment.sink.exchange)
+        });
+        let waiting = copiers.flat_map(|it| it.waiting.iter().map(|&slice| (it.stage.id, slice)));
+        for (copier, slice) in waiting.collect::<Vec<_>>() {
+            self.set(copier, slice, SliceState::Retired);
+        }
+    }
+
+    /// Does without what the `leaving` worker has of `exchange`, wherever the other copy is with a
+    /// worker that `stays`. Says whether an output has moved.
+    pub fn hand_over(
+        &mut self,
+        exchange: ExchangeId,
+        leaving: WorkerId,
+        stays: impl Fn(WorkerId) -> bool,
+    ) -> bool {
+        let mut has_moved = false;
+        for position in 0..self.exchanges[&exchange].outputs.len() {
+            let OutputEntry { holder, replica, .. } = &self.exchanges[&exchange].outputs[position];
+            if replica.as_ref().is_some_and(|replica| stays(replica.holder) || stays(*holder)) {
+                has_moved |= self.fall_back((exchange, position), leaving, true);
+            }
+        }
+        has_moved
+    }
+
+    pub(super) fn copies_unrepeatable(&self, stage: &StageEntry) -> bool {
+        let copied = self.exchanges.get(&stage.stage.fragment.sink.exchange);
+        stage.copying.is_some() && copied.is_some_and(|entry| entry.unrepeatable)
     }
 
     /// Gives the exchange's copier a slice for the output at `position`, unless it has one.
@@ -140,6 +213,7 @@ impl Ledger {
             let sink = sink_for(&self.stages[&writer].stage.fragment, exchange);
             let source = Source::Exchange { columns: sink.columns.clone() };
             self.add_stage(Stage {
+                build_tables: Default::default(),
                 id,
                 usual: Duration::ZERO,
                 version,
@@ -150,18 +224,24 @@ impl Ledger {
                     multiways: Vec::new(),
                 }),
                 slices: Vec::new(),
+                scan: None,
                 ordered: false,
                 repeatable: true,
                 steady_marks: false,
                 owns_source: false,
-                relay: None,
+                is_relay: false,
             });
         }
         let Some(copier) = self.stages.get_mut(&id) else { return };
         let outputs = position as u32..position as u32 + 1;
         let blocks = Blocks { exchange, outputs, selection: Selection::Buckets(ALL_BUCKETS) };
         let input = Input { pieces: vec![Piece::Blocks(blocks)], buckets: ALL_BUCKETS };
-        copier.stage.slices.push(PlannedSlice { slice: input, near: None, rows: rows.0 as f64 });
+        copier.stage.slices.push(PlannedSlice {
+            slice: input,
+            positions: Default::default(),
+            near: None,
+            rows: rows.0 as f64,
+        });
         copier.slices.push(SliceEntry { weight: 1.0, ..SliceEntry::default() });
         copier.copying.get_or_insert_default().push(position);
         copier.reads.insert(exchange);
@@ -174,7 +254,7 @@ impl Ledger {
             |it: &SliceEntry| matches!(it.state, SliceState::Waiting | SliceState::Running { .. });
         self.stages
             .values()
-            .any(|entry| entry.copying.is_some() && entry.slices.iter().any(is_open))
+            .any(|entry| self.copies_unrepeatable(entry) && entry.slices.iter().any(is_open))
             || self
                 .exchanges
                 .values()
@@ -185,6 +265,15 @@ impl Ledger {
     pub fn original_holder(&self, entry: &StageEntry, slice: usize) -> Option<WorkerId> {
         let position = entry.copying.as_ref()?[slice];
         Some(self.exchanges.get(&entry.stage.fragment.sink.exchange)?.outputs[position].holder)
+    }
+
+    /// Whether `attempt` has copied so many `rows` of an output that has since been replaced by one with
+    /// another count. Readers verify the count, so it cannot be that output's replica.
+    pub fn is_stale_copy(&self, attempt: &Attempt, rows: Rows) -> bool {
+        let copier = &self.stages[&attempt.stage];
+        let copied = self.exchanges.get(&copier.stage.fragment.sink.exchange);
+        let copying = copier.copying.as_ref().zip(copied);
+        copying.is_some_and(|(positions, it)| it.outputs[positions[attempt.slice]].rows != rows)
     }
 
     /// Commits an attempt of a copying stage, and returns the other attempts at its slice and the
@@ -216,10 +305,13 @@ impl Ledger {
         holder: WorkerId,
         address: &str,
     ) -> Option<()> {
-        let output = &mut self.exchanges.get_mut(&exchange)?.outputs[position];
+        let entry = self.exchanges.get_mut(&exchange)?;
+        entry.has_replicas = true;
+        let output = &mut entry.outputs[position];
         let earlier =
             output.replica.replace(Replica { attempt, holder, address: address.to_owned() });
         output.standby.extend(earlier);
+        output.was_copied = true;
         Some(())
     }
 
@@ -241,7 +333,8 @@ impl Ledger {
         };
         if holder == original {
             copy.change_places(output);
-            entry.published = Default::default();
+            self.moves.push(output.moved(exchange, copy.attempt));
+            entry.published.amend();
         }
         output.standby.extend(silent.then_some(copy));
         self.forget_replica(exchange, position);
@@ -269,6 +362,14 @@ impl Ledger {
     pub fn take_up_standbys(&mut self, exchange: ExchangeId, back: impl Fn(WorkerId) -> bool) {
         let Some(entry) = self.exchanges.get_mut(&exchange) else { return };
         entry.unattended.retain(|&position| {
+<<<<<<< main
+||||||| base
+        entry.lost.retain(|&position| {
+=======
+            if !entry.lost.contains(&position) {
+                return false;
+            }
+>>>>>>> growth
             let output = &mut entry.outputs[position];
             let Some(usable) = output.standby.iter().position(|copy| back(copy.holder)) else {
                 return true;
@@ -279,18 +380,25 @@ impl Ledger {
             }
             let mut copy = output.standby.swap_remove(usable);
             copy.change_places(output);
+            self.moves.push(output.moved(exchange, copy.attempt));
             output.standby.extend(Some(copy).filter(|replaced| !back(replaced.holder)));
+<<<<<<< main
             entry.published = Default::default();
+||||||| base
+            entry.published = Default::default();
+=======
+            entry.published.amend();
+>>>>>>> growth
             entry.lost.remove(&position);
             false
         });
     }
 
-    /// The output must be copied again, if it was copied before.
+    /// An unrepeatable output must be copied again, if it was copied before.
     pub(super) fn forget_replica(&mut self, exchange: ExchangeId, position: usize) {
         let copier = copier_of(exchange);
-        let slice =
-            self.exchanges.get(&exchange).and_then(|entry| entry.copiers.get(&position).copied());
+        let entry = self.exchanges.get(&exchange).filter(|entry| entry.unrepeatable);
+        let slice = entry.and_then(|entry| entry.copiers.get(&position).copied());
         if let Some(slice) = slice.filter(|&slice| {
             matches!(self.slice(copier, slice).state, SliceState::Committed { .. })
         }) {
@@ -301,14 +409,8 @@ impl Ledger {
 
 /// How `fragment` stores what it writes to `exchange`, as its output or as marks.
 fn sink_for(fragment: &Fragment, exchange: ExchangeId) -> Sink {
-    let marks = fragment
-        .joins()
-        .filter_map(|join| join.marks.as_ref())
-        .find(|marks| marks.exchange == exchange);
-    let (columns, layout) = match marks {
-        Some(marks) => (marks.columns.clone(), Layout::Hashed(marks.columns.clone())),
-        None => (fragment.sink.columns.clone(), fragment.sink.layout.clone()),
-    };
+    let side = fragment.side_sinks().find(|sink| sink.exchange == exchange);
+    let Sink { columns, layout, .. } = side.unwrap_or_else(|| fragment.sink.clone());
     Sink { exchange, columns, layout, sketch: Vec::new() }
 }
 
@@ -317,7 +419,6 @@ mod tests {
     use pivotwell_protocol::{Finished, Output};
 
     use super::*;
-    use crate::ledger::Attempt;
 
     #[test]
     fn the_copy_on_a_worker_that_was_only_silent_replaces_one_that_is_gone() {
@@ -328,16 +429,23 @@ mod tests {
         let slice = Input { pieces: vec![], buckets: ALL_BUCKETS };
         let mut ledger = Ledger::default();
         ledger.add_stage(Stage {
+            build_tables: Default::default(),
             id: stage,
             version: PlanVersion(1),
             fragment: Arc::new(Fragment { source, steps: vec![], sink, multiways: vec![] }),
-            slices: vec![PlannedSlice { slice, near: None, rows: 0.0 }],
+            slices: vec![PlannedSlice {
+                slice,
+                positions: Default::default(),
+                near: None,
+                rows: 0.0,
+            }],
+            scan: None,
             usual: Duration::ZERO,
             ordered: false,
             repeatable: false,
             steady_marks: false,
             owns_source: false,
-            relay: None,
+            is_relay: false,
         });
         let original =
             ledger.begin(Attempt { stage, slice: 0, worker: first, started_at: Duration::ZERO });

@@ -70,6 +70,14 @@ impl Allowance {
         self.held.lock().take().and_then(|held| held.refusal).map_or(Ok(()), Err)
     }
 
+    /// For a call that keeps none of the messages that it has read. It goes on holding its own permit, which is the
+    /// first, and that of the last message, which may be on its way.
+    pub fn release_read_messages(&self) {
+        if let Some(held) = self.held.lock().as_mut().filter(|it| it.permits.len() > 2) {
+            held.permits.drain(1..held.permits.len() - 1);
+        }
+    }
+
     async fn make_room(&self, bytes: usize) -> Result<()> {
         let lacking = match &mut *self.held.lock() {
             Some(held) if bytes <= held.left => {

@@ -10,7 +10,7 @@ use arrow_flight::sql::{
     Command, CommandGetSqlInfo, CommandGetXdbcTypeInfo, Nullable, Searchable, SqlInfo,
     SqlSupportedCaseSensitivity, SqlSupportedTransaction, XdbcDataType,
 };
-use pivotwell_dialect::{CATALOG, SCHEMA};
+use pivotwell_dialect::CATALOG;
 use pivotwell_protocol::{Error, Identity, Result};
 use pivotwell_sql::tables::Tables;
 
@@ -35,18 +35,14 @@ pub async fn answer(
             rows.build()
         }
         Command::CommandGetDbSchemas(command) => {
-            let mut schemas: Vec<_> =
-                engine.relations(tables, reader).await?.into_iter().map(|it| it.schema).collect();
-            schemas.push(SCHEMA.into());
-            schemas.sort();
-            schemas.dedup();
+            let schemas = engine.listing(tables, reader).await?.schemas;
             let mut rows = command.into_builder();
             schemas.iter().for_each(|schema| rows.append(CATALOG, schema));
             rows.build()
         }
         Command::CommandGetTables(command) => {
             let mut rows = command.into_builder();
-            for it in engine.relations(tables, reader).await? {
+            for it in engine.listing(tables, reader).await?.relations {
                 let (kind, columns) = (if it.is_view { VIEW } else { TABLE }, &it.columns);
                 rows.append(CATALOG, it.schema, it.name, kind, &client_schema(columns, numeric))
                     .map_err(Error::internal)?;
@@ -66,15 +62,13 @@ pub async fn answer(
                     && asked.db_schema.as_ref().is_none_or(|schema| *schema == it.schema)
                     && asked.catalog.as_ref().is_none_or(|catalog| catalog == CATALOG)
             };
-            primary_keys(engine.relations(tables, reader).await?.into_iter().filter(is_asked))
+            primary_keys(
+                engine.listing(tables, reader).await?.relations.into_iter().filter(is_asked),
+            )
         }
         Command::CommandGetImportedKeys(_)
         | Command::CommandGetExportedKeys(_)
         | Command::CommandGetCrossReference(_) => Ok(no_foreign_keys()),
-        Command::CommandStatementIngest(_) => {
-            return Err(Error::unsupported("bulk ingestion")
-                .with_hint("Write the rows as Parquet, and use COPY or CREATE EXTERNAL TABLE."));
-        }
         other => {
             return Err(Error::unsupported(
                 other.type_url().rsplit('.').next().unwrap_or_default(),
@@ -96,14 +90,19 @@ fn sql_info(command: CommandGetSqlInfo) -> Result<RecordBatch, FlightError> {
     ] {
         info.append(name, text);
     }
-    for name in [FlightSqlServerSql, FlightSqlServerCancel, SqlDdlTable, SqlSupportsColumnAliasing]
-    {
+    for name in [
+        FlightSqlServerSql,
+        FlightSqlServerCancel,
+        FlightSqlServerBulkIngestion,
+        FlightSqlServerIngestTransactionsSupported,
+        SqlDdlTable,
+        SqlSupportsColumnAliasing,
+    ] {
         info.append(name, true);
     }
     for name in [
         FlightSqlServerReadOnly,
         FlightSqlServerSubstrait,
-        FlightSqlServerBulkIngestion,
         SqlDdlCatalog,
         SqlDdlSchema,
         SqlAllTablesAreSelectable,

@@ -22,9 +22,17 @@ use pivotwell_coordinator::session::Parameter;
 
 /// One list of values for each time that the statement is to run.
 pub fn decode(messages: &[FlightData]) -> Result<Vec<Vec<Parameter>>> {
-    // Arrow panics on some messages that contradict themselves.
-    let decoded = catch_unwind(AssertUnwindSafe(|| parameters_in(&batches(messages)?)));
-    decoded.unwrap_or_else(|_| Err(malformed("the parameters are not valid Arrow")))
+    unless_panicking(|| {
+        let mut reader = BatchReader::default();
+        let batches = messages.iter().filter_map(|it| reader.read(it).transpose());
+        parameters_in(&batches.collect::<Result<Vec<_>>>()?)
+    })
+}
+
+/// Arrow panics on some messages that contradict themselves.
+pub fn unless_panicking<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+    let outcome = catch_unwind(AssertUnwindSafe(read));
+    outcome.unwrap_or_else(|_| Err(malformed("the parameters are not valid Arrow")))
 }
 
 /// The names of the columns. There are none if the messages have no valid schema.
@@ -35,30 +43,47 @@ pub fn names(messages: &[FlightData]) -> Vec<&str> {
     fields.map(|field| field.name().unwrap_or_default()).collect()
 }
 
-fn batches(messages: &[FlightData]) -> Result<Vec<RecordBatch>> {
-    let (mut schema, mut dictionaries) = (None::<SchemaRef>, HashMap::new());
-    let mut batches = Vec::new();
-    for data in messages.iter().filter(|data| !data.data_header.is_empty()) {
+/// Reads a stream's messages in order.
+#[derive(Default)]
+pub struct BatchReader {
+    pub schema: Option<SchemaRef>,
+    dictionaries: HashMap<i64, arrow::array::ArrayRef>,
+}
+
+impl BatchReader {
+    /// `None` if the message has no rows.
+    pub fn read(&mut self, data: &FlightData) -> Result<Option<RecordBatch>> {
+        if data.data_header.is_empty() {
+            return Ok(None);
+        }
         let message = root_as_message(&data.data_header).map_err(malformed)?;
         if let Some(given) = message.header_as_schema() {
-            let given = schema.insert(Arc::new(fb_to_schema(given)));
+            let given = Arc::new(fb_to_schema(given));
             given.fields().iter().try_for_each(|field| check(field.data_type()))?;
-            continue;
+            let has_changed = self.schema.replace(given.clone()).is_some_and(|it| it != given);
+            return if has_changed {
+                Err(malformed("the values have two schemas"))
+            } else {
+                Ok(None)
+            };
         }
-        let schema = schema.clone().ok_or_else(|| malformed("the parameters have no schema"))?;
+        let schema =
+            self.schema.clone().ok_or_else(|| malformed("the parameters have no schema"))?;
         let (body, version) = (Buffer::from(&data.data_body[..]), message.version());
         let dictionary = message.header_as_dictionary_batch();
         let rows = dictionary.map_or(message.header_as_record_batch(), |it| it.data());
         let rows = rows.filter(|rows| rows.compression().is_none());
         let rows = rows.ok_or_else(|| malformed("parameters must be uncompressed batches"))?;
         match dictionary {
-            Some(it) => read_dictionary(&body, it, &schema, &mut dictionaries, &version),
-            None => read_record_batch(&body, rows, schema, &dictionaries, None, &version)
-                .map(|batch| batches.push(batch)),
+            Some(it) => {
+                read_dictionary(&body, it, &schema, &mut self.dictionaries, &version).map(|()| None)
+            }
+            None => {
+                read_record_batch(&body, rows, schema, &self.dictionaries, None, &version).map(Some)
+            }
         }
-        .map_err(malformed)?;
+        .map_err(malformed)
     }
-    Ok(batches)
 }
 
 fn check(data_type: &DataType) -> Result<()> {

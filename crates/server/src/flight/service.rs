@@ -24,15 +24,31 @@ use super::call::{Call, Notes, Ran, after_earlier_effects};
 use super::client::Client;
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
+<<<<<<< main
 use super::jdbc_times::JvmZone;
+||||||| base
+=======
+use super::incoming::Allowance;
+use super::ingest::Ingestion;
+>>>>>>> growth
 use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
+<<<<<<< main
 use super::results::{Confirmations, Delivery, Start};
 use super::stand_ins::OwnType;
 use super::transactions::Scope;
 use super::{READS_AT_ONCE, Server, metadata, outgoing, parameters};
 use pivotwell_coordinator::listener::{Peer, is_local};
+||||||| base
+use super::results::{Confirmations, Delivery};
+use super::{Server, metadata, parameters};
+use pivotwell_coordinator::listener::{Peer, is_local};
+=======
+use super::results::{Confirmations, Delivery};
+use super::{Server, metadata, parameters};
+>>>>>>> growth
 use pivotwell_coordinator::session::{LatestQuery, Outcome, Parameter};
+use pivotwell_listener::{Peer, is_local};
 
 /// How long a poll waits for the first rows before it answers with the progress.
 const POLL_WAIT: Duration = Duration::from_secs(1);
@@ -40,6 +56,7 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 pub struct Service {
     pub peer: Peer,
     pub client: Client,
+<<<<<<< main
     /// Only Arrow's JDBC driver has one.
     pub jvm_zone: Option<JvmZone>,
     /// A driver whose URL names no zone is on UTC.
@@ -47,6 +64,14 @@ pub struct Service {
     pub notes: Arc<Notes>,
     /// Its connection's.
     pub reads: Arc<Semaphore>,
+||||||| base
+    /// Set if the call may change the session, and its client may miss the pass of the reply.
+    pub must_record: Arc<AtomicBool>,
+=======
+    pub allowance: Arc<Allowance>,
+    /// Set if the call may change the session, and its client may miss the pass of the reply.
+    pub must_record: Arc<AtomicBool>,
+>>>>>>> growth
     /// The address that the client called.
     pub reached_as: String,
     pub server: Server,
@@ -65,7 +90,14 @@ enum Started {
 /// What a `DoPut` has brought.
 enum Put {
     Bound(Prepared),
+<<<<<<< main
     Update(String, Vec<Vec<Parameter>>, Call),
+||||||| base
+    Update(String, Vec<Vec<Parameter>>, Restrictions),
+=======
+    Ingestion(Ingestion),
+    Update(String, Vec<Vec<Parameter>>, Restrictions),
+>>>>>>> growth
 }
 
 impl Service {
@@ -360,12 +392,25 @@ impl Service {
                 let prepared_statement_handle = Some(query.handle());
                 DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
             }
+<<<<<<< main
             Put::Update(sql, runs, call) => {
                 let touched = self.flight_session.update(sql, runs, call).await?;
                 let FlightSession { record, may_be_in_block, .. } = &*self.flight_session;
                 if !self.flight_session.in_transaction() && !may_be_in_block.load(Relaxed) {
                     record.note_autocommit(self.client).await;
                 }
+||||||| base
+            Put::Update(sql, runs, restrictions) => {
+                let touched = self.flight_session.update(sql, runs, restrictions).await?;
+=======
+            Put::Ingestion(ingestion) => {
+                let rows =
+                    self.flight_session.ingest(ingestion, self.client.restrictions(true)).await?;
+                DoPutUpdateResult { record_count: rows as i64 }.encode_to_vec()
+            }
+            Put::Update(sql, runs, restrictions) => {
+                let touched = self.flight_session.update(sql, runs, restrictions).await?;
+>>>>>>> growth
                 DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
             }
         })
@@ -374,6 +419,13 @@ impl Service {
     async fn receive(&self, mut incoming: Streaming<FlightData>) -> Result<Put> {
         let mut first = next(&mut incoming).await?.unwrap_or_default();
         let command = command(descriptor_of(&mut first)?.cmd)?;
+        if let Command::CommandStatementIngest(command) = &command {
+            self.flight_session.check_transaction(command.transaction_id.as_deref())?;
+            let rest = incoming.map_err(|it| malformed(it.message()));
+            let messages = stream::iter([Ok(first)]).chain(rest).boxed();
+            let limits = (self.allowance.clone(), self.flight_session.account.meter.clone());
+            return Ingestion::begin(command, messages, limits).await.map(Put::Ingestion);
+        }
         let (mut bytes, mut values) = (first.encoded_len(), vec![first]);
         // That command has no values, and Arrow's Java client ends its stream only after the reply.
         let has_values = !matches!(command, Command::CommandStatementUpdate(_));

@@ -8,7 +8,7 @@ use super::rows::{Column, message, write_fields};
 use pivotwell_coordinator::session::{CopyFormat, CopyOptions};
 
 /// The signature, no flags and no extension.
-const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+pub const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
 pub struct CopyWriter {
     options: CopyOptions,

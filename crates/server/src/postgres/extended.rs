@@ -4,6 +4,8 @@
 //! the tables as they are when it is bound. So its columns may no longer be those that the client was
 //! told of, and then it sends no row.
 
+mod saved;
+
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
@@ -14,7 +16,9 @@ use pgwire::messages::extendedquery::*;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use pivotwell_protocol::{Error, Result, SqlState};
 
+pub use self::saved::{SavedPortal, SavedStatement};
 use super::connection::Connection;
+use super::gateway::Resumed;
 use super::types::{Columns, Format, declared_parameter, inferred_type, row_description};
 use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, violation};
 use super::{parameters, type_lookup};
@@ -26,6 +30,8 @@ use pivotwell_coordinator::session::{
 pub struct Prepared {
     /// `None` if the text held no statement.
     statement: Option<Statement>,
+    /// As the client wrote it.
+    sql: Arc<str>,
     parameters: Vec<Type>,
     /// Whether the client gave each its type, or the statement has decided which type of text it is.
     are_settled: Vec<bool>,
@@ -36,6 +42,8 @@ pub struct Prepared {
 
 pub struct Portal {
     state: PortalState,
+    /// Of its statement.
+    sql: Arc<str>,
     format_codes: Vec<i16>,
     /// Its statement's, until the portal is known to keep it.
     promise: Option<Promise>,
@@ -45,12 +53,12 @@ pub struct Portal {
 }
 
 /// What the client has been told of a statement's columns. Its portals share it.
-#[derive(Clone, Default)]
-struct Promise(Arc<Mutex<Told>>);
+/// The number is the statement's [version](Prepared::version).
+#[derive(Clone)]
+struct Promise(Arc<Mutex<(Told, u64)>>);
 
-#[derive(Default)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 enum Told {
-    #[default]
     Nothing,
     OfStatement(Columns),
     /// It holds for the later portals that the client does not ask about.
@@ -60,20 +68,33 @@ enum Told {
 }
 
 impl Promise {
+    fn new(told: Told) -> Self {
+        Self(Arc::new(Mutex::new((told, rand::random()))))
+    }
+
+    /// Gives its statement a new version, with what the client is now `told`, if anything.
+    fn revise(&self, told: Option<Told>) {
+        let (own, version) = &mut *self.0.lock();
+        *version = rand::random();
+        told.into_iter().for_each(|it| *own = it);
+    }
+
     /// Fails unless the client will read rows of `schema` for what they are. If it `is_asking`, it
     /// is about to be told.
     fn keep(&self, schema: &Schema, is_asking: bool) -> Result<()> {
-        let mut told = self.0.lock();
-        match &*told {
-            Told::Nothing if is_asking => *told = Told::OfPortal(Columns::of(schema)),
-            Told::Nothing => {}
+        let now = match &self.0.lock().0 {
+            Told::Nothing if is_asking => Told::OfPortal(Columns::of(schema)),
+            Told::Nothing => return Ok(()),
             Told::OfPortal(before) if is_asking && *before != Columns::of(schema) => {
-                *told = Told::Contradicted
+                Told::Contradicted
             }
-            Told::OfStatement(before) | Told::OfPortal(before) if before.describe(schema) => {}
-            Told::Contradicted if is_asking => {}
+            Told::OfStatement(before) | Told::OfPortal(before) if before.describe(schema) => {
+                return Ok(());
+            }
+            Told::Contradicted if is_asking => return Ok(()),
             _ => return Err(changed_columns()),
-        }
+        };
+        self.revise(Some(now));
         Ok(())
     }
 }
@@ -111,10 +132,12 @@ impl Connection {
         let bytes = name.len() + sql.len() + size_of_val(&parameters[..]);
         let _charge =
             counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
-        let promise = Promise::default();
+        let (promise, sql) = (Promise::new(Told::Nothing), sql.into());
         let are_settled = parameters.iter().map(|it| *it != Type::UNKNOWN).collect();
-        self.prepared
-            .insert(name, Prepared { statement, parameters, are_settled, promise, bytes, _charge });
+        self.prepared.insert(
+            name,
+            Prepared { statement, sql, parameters, are_settled, promise, bytes, _charge },
+        );
         self.outbox.push(ParseComplete::new());
         Ok(())
     }
@@ -158,6 +181,7 @@ impl Connection {
         let mut portal = Portal {
             _charge: counts(&name, bytes).then(|| self.session.charge_cursor(bytes)).transpose()?,
             state: statement.map_or(PortalState::Empty, |bound| PortalState::Bound(bound, values)),
+            sql: prepared.sql.clone(),
             format_codes: bind.result_column_format_codes,
             promise: Some(prepared.promise.clone()),
             since: self.session.savepoints_made(),
@@ -184,11 +208,24 @@ impl Connection {
             return described;
         }
         let mut portal = self.take_portal(&name)?;
+<<<<<<< main
         if let PortalState::Bound(fetch, _) = &portal.state
             && fetch.has_rows()
             && fetch.cursor().is_some()
         {
             let described = self.describe_fetch(fetch, &portal.format_codes).await;
+||||||| base
+=======
+        // A write runs only at `Execute`, when it is known whether it commits alone and so may run again.
+        if let PortalState::Bound(statement, parameters) = &portal.state
+            && statement.has_rows()
+            && statement.is_transactional_write()
+            && let Some(columns) =
+                self.session.describe(statement, parameters.clone()).await?.columns
+        {
+            portal.promise.iter().try_for_each(|promise| promise.keep(&columns, true))?;
+            let described = self.describe_rows(&columns, &portal.format_codes);
+>>>>>>> growth
             self.put_portal(name, portal);
             return described;
         }
@@ -237,9 +274,7 @@ impl Connection {
             }
             None => None,
         };
-        if let Some(columns) = &columns {
-            *prepared.promise.0.lock() = Told::OfStatement(Columns::of(columns));
-        }
+        prepared.promise.revise(columns.as_ref().map(|it| Told::OfStatement(Columns::of(it))));
         let oids = prepared.parameters.iter().map(Type::oid).collect();
         self.outbox.push(ParameterDescription::new(oids));
         self.describe_columns(columns, &[])
@@ -255,12 +290,43 @@ impl Connection {
         let name = execute.name.unwrap_or_default();
         let most = u64::try_from(execute.max_rows).ok().filter(|most| *most > 0);
         self.session.begin_statement();
+        let statement = self.portals.get(&name).and_then(Portal::statement);
+        let joins_batch = statement.is_some_and(Statement::can_be_batched)
+            && (!is_last || self.batch.is_some())
+            && self.link.as_ref().is_none_or(|it| it.resumed.is_none());
+        match statement.filter(|_| self.link.is_some() && self.batch.is_none()) {
+            // During a batch, messages for the gateway go ahead of the outbox.
+            Some(_) if joins_batch => self.session.interrupt().guard(self.outbox.flush()).await?,
+            Some(statement) => self.announce(&statement.clone(), is_last).await?,
+            None => {}
+        }
         let mut portal = self.take_portal(&name)?;
+        let sent = match self.take_resumed(|it| matches!(it, Resumed::Sending { .. })) {
+            Some(Resumed::Sending { answer, sent }) => {
+                portal.state = PortalState::Open(answer);
+                Some(sent)
+            }
+            _ => None,
+        };
         if matches!(portal.state, PortalState::Open(_)) {
             self.session.check_usable(None)?;
         }
+        if let PortalState::Bound(statement, values) = &mut portal.state
+            && joins_batch
+        {
+            self.add_to_batch(statement, std::mem::take(values));
+            portal.state = PortalState::Done("INSERT 0 1".into());
+        }
         self.open(&mut portal, is_last).await?;
         portal.keep_promise(false).await?;
+        if let (Some(link), PortalState::Open(_)) = (&mut self.link, &portal.state) {
+            link.portal_at_hand = Some(portal.save(&name).await);
+        }
+        if let PortalState::Open(answer) = &mut portal.state
+            && let Some(options) = answer.copy_options()
+        {
+            portal.state = PortalState::Done(self.copy_out(answer, &options, sent).await?);
+        }
         match &mut portal.state {
             PortalState::Empty | PortalState::Bound(..) => {
                 self.outbox.push(EmptyQueryResponse::new());
@@ -276,7 +342,9 @@ impl Connection {
             }
             PortalState::Open(answer) => {
                 let formats = Format::expand(&portal.format_codes, answer.schema().fields().len())?;
-                let sent = self.send_rows(answer, &formats, most.unwrap_or(u64::MAX)).await?;
+                let sent = self
+                    .send_rows(answer, &formats, sent.unwrap_or(0)..most.unwrap_or(u64::MAX))
+                    .await?;
                 if most == Some(sent) {
                     self.outbox.push(PortalSuspended::new());
                 } else {
@@ -285,7 +353,10 @@ impl Connection {
             }
         }
         self.put_portal(name, portal);
-        self.session.end_statement();
+        // A cancel request must still reach a batch that has not run.
+        if self.batch.is_none() {
+            self.session.end_statement();
+        }
         Ok(())
     }
 
@@ -294,9 +365,6 @@ impl Connection {
         let PortalState::Bound(statement, parameters) = &mut portal.state else { return Ok(()) };
         portal.state = match self.run(statement, std::mem::take(parameters), is_last).await? {
             Outcome::Done(done) => PortalState::Done(self.apply(done).await),
-            Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
-                PortalState::Done(self.copy_out(&mut answer, &options).await?)
-            }
             Outcome::Rows(answer) => PortalState::Open(answer),
         };
         Ok(())
@@ -309,6 +377,17 @@ impl Connection {
         parameters: Vec<Parameter>,
         is_last: bool,
     ) -> Result<Outcome> {
+        let is_resumed = match self.take_resumed(|_| true) {
+            Some(Resumed::Committed(reply)) => {
+                return self.session.finish_committed(statement, parameters, reply?, is_last).await;
+            }
+            Some(Resumed::Failed(error)) => return Err(error),
+            other => other.is_some(),
+        };
+        if statement.is_upload() {
+            let tag = Box::pin(self.copy_in(statement, is_last, is_resumed)).await?;
+            return Ok(Outcome::Done(Done::tagged(tag)));
+        }
         self.lend_portal(statement.cursor().map(String::from)).await?;
         let outcome = self.session.execute(statement, parameters, is_last).await;
         self.session.lend(None);
@@ -379,7 +458,14 @@ impl Connection {
             return Ok(portal);
         }
         let state = PortalState::Open(self.session.fetch(name, u64::MAX)?);
-        Ok(Portal { state, format_codes: Vec::new(), promise: None, since: 0, _charge: None })
+        Ok(Portal {
+            state,
+            sql: Arc::default(),
+            format_codes: Vec::new(),
+            promise: None,
+            since: 0,
+            _charge: None,
+        })
     }
 
     fn put_portal(&mut self, name: String, portal: Portal) {
@@ -432,7 +518,18 @@ async fn describe(
     Ok(description.columns)
 }
 
+impl Prepared {
+    pub fn statement(&self) -> Option<&Statement> {
+        self.statement.as_ref()
+    }
+}
+
 impl Portal {
+    /// Until it has begun to run.
+    pub fn statement(&self) -> Option<&Statement> {
+        if let PortalState::Bound(statement, _) = &self.state { Some(statement) } else { None }
+    }
+
     async fn keep_promise(&mut self, is_asking: bool) -> Result<()> {
         if let PortalState::Open(answer) = &mut self.state
             && let Some(promise) = self.promise.take()

@@ -3,29 +3,28 @@
 use bytes::Buf;
 use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD as SCRAM, SCRAM_SHA_256_PLUS_METHOD as BOUND};
 use pgwire::messages::startup::Authentication;
-use pivotwell_protocol::{Error, Identity, Result};
+use pivotwell_protocol::{Error, Result};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::wire::{Outbox, client_gone, violation};
-use pivotwell_coordinator::listener::Peer;
-use pivotwell_coordinator::logins::{Binding, Challenge, Exchange};
+use pivotwell_coordinator::logins::{Binding, Challenge, Exchange, Login};
 use pivotwell_coordinator::session::Engine;
+use pivotwell_listener::Peer;
+use pivotwell_listener::postgres::read_packet;
 
-/// Of any message before the login, as in PostgreSQL.
-const MAX_PACKET_BYTES: usize = 10_000;
-
+/// `certificate` is the hash of the one that the client was shown, if the login can be tied to that.
 pub async fn log_in(
     engine: &Engine,
     peer: Peer,
+    certificate: Option<&[u8]>,
     user: &str,
     reader: &mut (impl AsyncRead + Unpin),
     outbox: &mut Outbox,
-) -> Result<Identity> {
+) -> Result<Login> {
     let claim = match engine.logins.challenge(peer, user).await? {
-        Challenge::Waived(identity) => return Ok(identity),
+        Challenge::Waived(identity) => return Ok(Login::without_account(identity)),
         Challenge::Password(claim) => *claim,
     };
-    let certificate = engine.listeners.certificate_hash().filter(|_| peer.encrypted);
     let offered = certificate.map(|_| BOUND).into_iter().chain([SCRAM]);
     let offer = Authentication::SASL(offered.map(String::from).collect());
     let first = ask(offer, reader, outbox).await?;
@@ -41,21 +40,9 @@ pub async fn log_in(
     let last = ask(Authentication::SASLContinue(reply.into()), reader, outbox).await?;
     let finished = str::from_utf8(&last).ok().and_then(|last| exchange.finish(last));
     let (client_key, reply) = finished.ok_or_else(malformed)?;
-    let identity = engine.logins.judge(claim, &client_key).await?.identity;
+    let login = engine.logins.judge(claim, &client_key).await?;
     outbox.push(Authentication::SASLFinal(reply.into()));
-    Ok(identity)
-}
-
-/// A length and what it covers. Nothing beyond is read, so no byte that was sent before TLS began
-/// can pass for one that was sent after.
-pub async fn read_packet(reader: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
-    let length = reader.read_u32().await.map_err(|_| client_gone())? as usize;
-    if !(4..=MAX_PACKET_BYTES).contains(&length) {
-        return Err(violation("invalid length of startup packet"));
-    }
-    let mut packet = vec![0; length - 4];
-    reader.read_exact(&mut packet).await.map_err(|_| client_gone())?;
-    Ok(packet)
+    Ok(login)
 }
 
 async fn ask(

@@ -98,7 +98,13 @@ fn from_text(postgres: &Type, text: &str, room: &Room) -> Option<Value> {
     }
 }
 
+<<<<<<< main
 fn from_binary(postgres: &Type, mut bytes: &[u8], room: &Room) -> Option<Value> {
+||||||| base
+fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
+=======
+pub fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
+>>>>>>> growth
     if let Some(element) = array_element(postgres) {
         return list_from_binary(&element, bytes, room);
     }

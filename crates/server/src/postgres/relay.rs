@@ -9,9 +9,11 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::startup::{PASSED_ON, REQUEST};
 use pivotwell_coordinator::session::{Engine, SESSION_BITS, pid_prefix as prefix};
+use pivotwell_listener::postgres::request_packet;
 
+/// The code of a cancel request that another coordinator has passed on.
+pub const PASSED_ON: u16 = 7678;
 /// What the coordinator that has the session answers, whether or not the secret is right.
 pub const RECEIPT: u8 = b'Y';
 const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
@@ -20,11 +22,10 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 pub async fn pass_on(engine: &Engine, pid: i32, secret: i32) {
     let owner = engine.peers.alive().into_iter().find(|it| prefix(it.id) == pid >> SESSION_BITS);
     let Some(owner) = owner.filter(|it| it.id != engine.peers.own_id()) else { return };
-    let code = i32::from(REQUEST) << 16 | i32::from(PASSED_ON);
-    let request = [16, code, pid, secret].map(i32::to_be_bytes);
+    let request = request_packet(PASSED_ON, [pid, secret].map(i32::to_be_bytes).as_flattened());
     let asking = async {
         let mut socket = TcpStream::connect(&owner.member.sql).await?;
-        socket.write_all(request.as_flattened()).await?;
+        socket.write_all(&request).await?;
         socket.read_u8().await
     };
     if !matches!(tokio::time::timeout(TIME_TO_ANSWER, asking).await, Ok(Ok(RECEIPT))) {

@@ -3,6 +3,7 @@
 //! What is encoded ahead is bounded in bytes, however wide the rows are. Rows go out in order, and
 //! an error only after all rows before it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -38,7 +39,7 @@ struct Encoding {
     layout: Arc<Layout>,
     encoder: RowEncoder,
     /// The rows still to encode.
-    rows: std::ops::Range<usize>,
+    rows: Range<usize>,
     opens_answer: bool,
     bytes: Vec<u8>,
 }
@@ -68,51 +69,80 @@ impl Encoding {
 }
 
 impl Connection {
-    /// Sends `most` rows, or fewer if the answer ends, and returns how many.
+    /// Sends these `rows` of the statement, or fewer if the answer ends, and returns where they end.
+    /// An earlier coordinator has sent those before them.
     pub(super) async fn send_rows(
         &mut self,
         answer: &mut Answer,
         formats: &[Format],
-        most: u64,
+        rows: Range<u64>,
     ) -> Result<u64> {
         let layout =
             Layout { schema: answer.schema().clone(), formats: formats.into(), copy: None };
-        self.send(answer, Arc::new(layout), most).await
+        self.send(answer, Arc::new(layout), rows).await
     }
 
-    /// Sends all rows as `COPY` does, and returns the statement's tag.
+    /// Sends all rows as `COPY` does, and returns the statement's tag. `sent` is set if an earlier
+    /// coordinator has begun.
     pub(super) async fn copy_out(
         &mut self,
         answer: &mut Answer,
         options: &CopyOptions,
+        sent: Option<u64>,
     ) -> Result<String> {
         let schema = answer.schema().clone();
         let format =
             if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text };
         let (count, copy) = (schema.fields().len(), CopyWriter::new(options, &schema));
-        self.outbox.push(CopyOutResponse::new(
-            format as i8,
-            count as i16,
-            vec![format as i16; count],
-        ));
-        copy.write_header(&schema, self.outbox.buffer());
+        if sent.is_none() {
+            self.outbox.push(CopyOutResponse::new(
+                format as i8,
+                count as i16,
+                vec![format as i16; count],
+            ));
+            copy.write_header(&schema, self.outbox.buffer());
+        }
         let layout = Arc::new(Layout { schema, formats: vec![format; count], copy: Some(copy) });
-        let sent = self.send(answer, layout.clone(), u64::MAX).await?;
+        let sent = self.send(answer, layout.clone(), sent.unwrap_or(0)..u64::MAX).await?;
         layout.copy.iter().for_each(|copy| copy.write_end(sent, self.outbox.buffer()));
         self.outbox.push(CopyDone::new());
         Ok(format!("COPY {sent}"))
     }
 
-    async fn send(&mut self, answer: &mut Answer, layout: Arc<Layout>, most: u64) -> Result<u64> {
+    async fn send(
+        &mut self,
+        answer: &mut Answer,
+        layout: Arc<Layout>,
+        rows: Range<u64>,
+    ) -> Result<u64> {
+        let mut marks = self.row_marks(answer, rows.start).await.zip(self.link.as_mut());
+        let parts = (&self.session, &self.prepared);
         let (interrupt, outbox) = (self.session.interrupt(), &mut self.outbox);
         let meter = self.session.meter();
         let sending = async {
-            let (mut encodings, mut sent) = (encodings(answer, layout, meter, most), 0);
-            while let Some((mut encoding, _held)) = encodings.next().await.transpose()? {
+            let (mut sent, mut encodings) = (rows.start, encodings(answer, layout, meter, rows));
+            loop {
+                let next = match &mut marks {
+                    Some((marks, link)) if let Some(deadline) = marks.short_until() => {
+                        let Ok(next) = tokio::time::timeout_at(deadline, encodings.next()).await
+                        else {
+                            marks.note_rows(0, link, parts, outbox).await?;
+                            interrupt.guard(outbox.flush()).await?;
+                            continue;
+                        };
+                        next
+                    }
+                    _ => encodings.next().await,
+                };
+                let Some((mut encoding, _held)) = next.transpose()? else { break };
                 sent += encoding.rows.end as u64;
                 let mut _held_since = None;
                 while !encoding.bytes.is_empty() {
                     outbox.append(std::mem::take(&mut encoding.bytes));
+                    if let Some((marks, link)) = marks.as_mut().filter(|_| encoding.rows.is_empty())
+                    {
+                        marks.note_rows(encoding.rows.end as u64, link, parts, outbox).await?;
+                    }
                     interrupt.guard(meter.unless_hoarding(outbox.flush())).await?;
                     // Serving a fast client would otherwise keep this thread to itself.
                     tokio::task::yield_now().await;
@@ -127,6 +157,7 @@ impl Connection {
         };
         let sent: Result<u64> = sending.await;
         if let Err(error) = &sent {
+            self.pass_on(error);
             answer.fail(error).await;
             // Half a message cannot be taken back, and only closing the connection frees it.
             if self.outbox.buffer().len() > ORDINARY_BYTES && error.state == SqlState::OUT_OF_MEMORY
@@ -142,9 +173,9 @@ fn encodings<'a>(
     answer: &'a mut Answer,
     layout: Arc<Layout>,
     meter: &'a Meter,
-    most: u64,
+    Range { start, end: most }: Range<u64>,
 ) -> BoxStream<'a, Result<(Encoding, Arc<Held>)>> {
-    let batches = stream::try_unfold((answer, 0), move |(answer, taken)| async move {
+    let batches = stream::try_unfold((answer, start), move |(answer, taken)| async move {
         let Some(batch) = answer.next_ahead((most - taken).min(BATCH_ROWS)).await? else {
             return Ok(None);
         };

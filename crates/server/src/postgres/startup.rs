@@ -8,34 +8,26 @@ use std::time::Duration;
 
 use bytes::Buf;
 use pgwire::messages::startup::{
-    Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup,
+    self, Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey,
 };
+use pivotwell_coordinator::logins::Login;
+use pivotwell_coordinator::peers::draining;
+use pivotwell_coordinator::session::{Engine, Session};
 use pivotwell_dialect::CATALOG;
+use pivotwell_gateway::contract::{HELLO, Hello, PROBE, Purpose, decode};
+use pivotwell_listener::postgres::{ALPN, CANCEL, Opening, Startup, invalid_startup};
+use pivotwell_listener::{Caller, Peer, Seat, Socket, Stranger};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::AsyncWriteExt;
-use tokio_util::either::Either;
 
-use super::login::{log_in, read_packet};
-use super::relay;
-use super::wire::{Inbox, Outbox, client_gone, error_response, violation};
+use super::connection::Connection;
+use super::gateway;
+use super::login::log_in;
+use super::relay::{self, PASSED_ON};
+use super::wire::{Inbox, Outbox, error_response};
 use crate::flight;
-use pivotwell_coordinator::listener::{
-    Caller, Listeners, Peer, Seat, Socket, Stranger, TLS_HANDSHAKE, first_byte,
-};
-use pivotwell_coordinator::session::{Engine, Session};
 
 const LINGER: Duration = Duration::from_millis(200);
-const ALPN: &[u8] = b"postgresql";
-/// The first byte of an HTTP/2 connection, and of no startup packet.
-const HTTP2_PREFACE: u8 = b'P';
-
-/// What stands in the place of a major version in the packets that begin no session.
-pub const REQUEST: u16 = 1234;
-const CANCEL: u16 = 5678;
-const SSL: u16 = 5679;
-const GSS: u16 = 5680;
-/// Our own: a cancel request that another coordinator has [passed on](relay).
-pub const PASSED_ON: u16 = 7678;
 
 pub enum Arrival {
     Postgres(Box<Client>),
@@ -43,22 +35,15 @@ pub enum Arrival {
 }
 
 pub struct Client {
-    pub session: Session,
+    pub connection: Connection,
     pub inbox: Inbox,
-    pub outbox: Outbox,
     pub _seat: Seat,
 }
 
-enum Opening {
-    Tls,
-    Http2,
-    Cancel { pid: i32, secret: i32, is_passed_on: bool },
-    Startup { minor_version: u16, parameters: BTreeMap<String, String> },
-}
-
-/// `None` if the client was refused, has gone, or came only to cancel a statement.
+/// `None` if the client was refused, has gone, or came only with a request.
 pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
     let (Caller { socket, ip, stranger }, listeners) = (caller, &engine.listeners);
+<<<<<<< main
     let mut socket = Either::Left(socket);
     let startup = loop {
         match (stranger.in_time(opening(&mut socket, listeners)).await, socket) {
@@ -90,23 +75,97 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
                 socket = same;
                 break Err(error);
             }
+||||||| base
+    let mut socket = Either::Left(socket);
+    let startup = loop {
+        match (stranger.in_time(opening(&mut socket, listeners)).await, socket) {
+            (Ok(Opening::Tls), Either::Left(plain)) => {
+                let securing = async { Ok(listeners.secure(plain, &[ALPN, flight::ALPN]).await) };
+                socket = stranger.in_time(securing).await.ok()?.ok()?;
+            }
+            (Ok(Opening::Tls | Opening::Http2), socket) => {
+                return Some(Arrival::Flight(Peer::new(ip, &socket), socket, stranger));
+            }
+            (Ok(Opening::Cancel { pid, secret, is_passed_on }), mut socket) => {
+                let answering = async {
+                    match (engine.sessions.cancel(pid, secret), is_passed_on) {
+                        (false, false) => relay::pass_on(engine, pid, secret).await,
+                        (true, true) => drop(socket.write_u8(relay::RECEIPT).await),
+                        _ => {}
+                    }
+                    Ok(())
+                };
+                let _ = stranger.in_time(answering).await;
+                return None;
+            }
+            (Ok(Opening::Startup { minor_version, parameters }), same) => {
+                socket = same;
+                break Ok((minor_version, parameters));
+            }
+            (Err(error), same) => {
+                socket = same;
+                break Err(error);
+            }
+=======
+    let (mut socket, opening) = listeners.opening(socket, &stranger, &[ALPN, flight::ALPN]).await?;
+    let (mut peer, mut certificate) = (Peer::new(ip, &socket), listeners.certificate_hash());
+    let is_gateway = matches!(opening, Ok(Opening::Request { code: HELLO, .. }));
+    let purpose = match opening {
+        Ok(Opening::OtherProtocol) => return Some(Arrival::Flight(peer, socket, stranger)),
+        Ok(Opening::Request { code: code @ (CANCEL | PASSED_ON), body }) if body.len() == 8 => {
+            let [pid, secret] = [&body[..4], &body[4..]].map(|mut half| half.get_i32());
+            let answering = async {
+                match (engine.sessions.cancel(pid, secret), code) {
+                    (false, CANCEL) => relay::pass_on(engine, pid, secret).await,
+                    (true, PASSED_ON) => drop(socket.write_u8(relay::RECEIPT).await),
+                    _ => {}
+                }
+                Ok(())
+            };
+            let _ = stranger.in_time(answering).await;
+            return None;
+>>>>>>> growth
         }
+        Ok(Opening::Request { code: PROBE, .. }) => {
+            let _ = stranger.in_time(gateway::answer_probe(engine, socket)).await;
+            return None;
+        }
+        Ok(Opening::Request { code: HELLO, body }) => decode(&body).map(|hello: Hello| {
+            peer = gateway::real_client(peer, hello.client);
+            // Anybody can claim to be a gateway, so a login is never tied to a certificate on its word.
+            certificate.take_if(|own| Some(*own) != hello.certificate_hash.as_deref());
+            hello.purpose
+        }),
+        Ok(Opening::Request { .. }) => Err(invalid_startup()),
+        Ok(Opening::Startup(startup)) => Ok(Purpose::LogIn(startup)),
+        Err(error) => Err(error),
     };
-    let peer = Peer::new(ip, &socket);
+    let resumes = matches!(purpose, Ok(Purpose::Resume { .. }));
     let (mut reader, writer) = tokio::io::split(socket);
     let mut outbox = Outbox::new(writer);
     let admitting = async {
-        let (minor_version, parameters) = startup?;
-        negotiate_version(minor_version, &parameters, &mut outbox);
-        let logging_in = log_in(engine, peer, user(&parameters)?, &mut reader, &mut outbox);
-        let identity = stranger.in_time(logging_in).await?;
+        engine.peers.check_takes_work()?;
+        let (Login { identity, token }, settings, resume) = match purpose? {
+            Purpose::LogIn(Startup { minor_version, parameters }) => {
+                negotiate_version(minor_version, &parameters, &mut outbox);
+                let (certificate, user) =
+                    (certificate.filter(|_| peer.encrypted), user(&parameters)?);
+                let logging_in = log_in(engine, peer, certificate, user, &mut reader, &mut outbox);
+                (stranger.in_time(logging_in).await?, settings(&parameters)?, None)
+            }
+            Purpose::Resume { token } => {
+                let identity = stranger.in_time(engine.logins.redeem(peer, &token)).await?;
+                let account = engine.quotas.account(&identity.name);
+                let resume = stranger.in_time(gateway::read_resume(&mut reader, &account)).await?;
+                (Login { identity, token }, Vec::new(), Some(resume))
+            }
+        };
         engine.await_room_for_a_session(&identity.name).await;
-        Ok((
-            listeners.seat(&identity)?,
-            Session::new(engine.clone(), identity, settings(&parameters)?)?,
-        ))
+        let seat = listeners.seat(&identity)?;
+        Ok((seat, Session::new(engine.clone(), identity, settings)?, token, resume))
     };
     let admitted: Result<_> = admitting.await;
+<<<<<<< main
     match admitted {
         Ok((_seat, mut session)) => {
             session.copies_out = true;
@@ -124,49 +183,61 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
             let mut nowhere = tokio::io::sink();
             let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut reader, &mut nowhere)).await;
             None
+||||||| base
+    match admitted {
+        Ok((_seat, session)) => {
+            let activity = session.activity();
+            outbox.push(Authentication::Ok);
+            outbox.push(BackendKeyData::new(activity.pid, SecretKey::I32(activity.secret)));
+            let inbox = Inbox::new(reader);
+            Some(Arrival::Postgres(Box::new(Client { session, inbox, outbox, _seat })))
         }
-    }
-}
-
-/// Answers the client's requests for encryption, until it says something else.
-async fn opening(socket: &mut Socket, listeners: &Listeners) -> Result<Opening> {
-    let invalid = || violation("invalid startup packet");
-    loop {
-        match socket {
-            Either::Left(plain) => match first_byte(plain).await.map_err(|_| client_gone())? {
-                TLS_HANDSHAKE => return Ok(Opening::Tls),
-                HTTP2_PREFACE => return Ok(Opening::Http2),
-                _ => {}
-            },
-            Either::Right(tls) if tls.get_ref().1.alpn_protocol() == Some(flight::ALPN) => {
-                return Ok(Opening::Http2);
+        Err(error) => {
+            tracing::debug!(peer = %ip, sqlstate = error.state.as_str(), "refused a client");
+            outbox.push(error_response("FATAL", &error));
+            let _ = stranger.in_time(outbox.close()).await;
+            // Closing with bytes unread would reset the connection, and the client lose the error.
+            let mut nowhere = tokio::io::sink();
+            let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut reader, &mut nowhere)).await;
+            None
+=======
+    let error = match admitted {
+        Ok((_seat, session, token, resume)) => {
+            if !resumes {
+                let activity = session.activity();
+                outbox.push(Authentication::Ok);
+                outbox.push(BackendKeyData::new(activity.pid, SecretKey::I32(activity.secret)));
             }
-            Either::Right(_) => {}
+            let mut connection = Connection::new(session, outbox);
+            let uplink = match is_gateway {
+                true => connection.link_to_gateway(token, resume).await.map(Some),
+                false => Ok(None),
+            };
+            match uplink {
+                Ok(uplink) => {
+                    let mut inbox = Inbox::new(reader);
+                    inbox.uplink = uplink;
+                    return Some(Arrival::Postgres(Box::new(Client { connection, inbox, _seat })));
+                }
+                Err(error) => {
+                    outbox = connection.outbox;
+                    error
+                }
+            }
+>>>>>>> growth
         }
-        let packet = read_packet(socket).await?;
-        let (version, mut rest) = packet.split_at_checked(4).ok_or_else(invalid)?;
-        let verdict = match [&version[..2], &version[2..]].map(|mut half| half.get_u16()) {
-            [REQUEST, SSL] if listeners.has_tls() && matches!(socket, Either::Left(_)) => b"S",
-            [REQUEST, SSL | GSS] => b"N",
-            [REQUEST, code @ (CANCEL | PASSED_ON)] if rest.len() == 8 => {
-                let (pid, secret) = (rest.get_i32(), rest.get_i32());
-                return Ok(Opening::Cancel { pid, secret, is_passed_on: code == PASSED_ON });
-            }
-            [3, minor_version] => {
-                let parameters = pairs(rest).ok_or_else(invalid)?;
-                return Ok(Opening::Startup { minor_version, parameters });
-            }
-            _ => return Err(invalid()),
-        };
-        socket.write_all(verdict).await.map_err(|_| client_gone())?;
+        Err(error) => error,
+    };
+    tracing::debug!(peer = %ip, sqlstate = error.state.as_str(), "refused a client");
+    match resumes || is_gateway && error == draining() {
+        true => gateway::refuse(&mut outbox, error),
+        false => outbox.push(error_response("FATAL", &error)),
     }
-}
-
-fn pairs(packet: &[u8]) -> Option<BTreeMap<String, String>> {
-    let texts = str::from_utf8(packet).ok()?.strip_suffix('\0')?.split_terminator('\0');
-    let texts: Vec<_> = texts.collect();
-    let (pairs, []) = texts.as_chunks() else { return None };
-    Some(pairs.iter().map(|&[name, value]| (name.into(), value.into())).collect())
+    let _ = stranger.in_time(outbox.close()).await;
+    // Closing with bytes unread would reset the connection, and the client lose the error.
+    let _ =
+        tokio::time::timeout(LINGER, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await;
+    None
 }
 
 /// Tells a client that asks for more that we speak version 3.0, with no extensions.
@@ -174,7 +245,10 @@ fn negotiate_version(minor: u16, parameters: &BTreeMap<String, String>, outbox: 
     let names = parameters.keys();
     let extensions: Vec<_> = names.filter(|name| name.starts_with("_pq_.")).cloned().collect();
     if minor > 0 || !extensions.is_empty() {
-        outbox.push(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, extensions));
+        outbox.push(NegotiateProtocolVersion::new(
+            startup::Startup::PROTOCOL_VERSION_3_0,
+            extensions,
+        ));
     }
 }
 

@@ -1,24 +1,25 @@
 //! A connection's socket, as messages in and messages out.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BytesMut};
-use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::response::NoticeResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 pub use pivotwell_coordinator::pg_types::check_text;
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::OwnedSemaphorePermit;
 
-use pivotwell_coordinator::listener::Socket;
+use super::gateway::Uplink;
 use pivotwell_coordinator::session::Account;
 pub use pivotwell_coordinator::session::SMALL_MESSAGE_BYTES;
+use pivotwell_gateway::contract::CONTROL;
+use pivotwell_listener::Socket;
+use pivotwell_listener::postgres::MAX_MESSAGE_BYTES;
+pub use pivotwell_listener::postgres::{changed_columns, client_gone, error_response, violation};
 
-const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// Replies are sent once there are this many, whether or not the client has asked for them.
 const FULL_BYTES: usize = 128 << 10;
-
-/// Drivers prepare a statement again if its error names this routine of PostgreSQL's.
-const REVALIDATION: &str = "RevalidateCachedQuery";
-const CHANGED_COLUMNS: &str = "cached plan must not change result type";
 
 /// A message, whether its strings were text, and the room that it takes until it has been handled.
 pub type Received = (PgWireFrontendMessage, Result<()>, Option<OwnedSemaphorePermit>);
@@ -26,11 +27,13 @@ pub type Received = (PgWireFrontendMessage, Result<()>, Option<OwnedSemaphorePer
 pub struct Inbox {
     socket: ReadHalf<Socket>,
     received: BytesMut,
+    /// Takes the messages of a gateway, if the client is behind one.
+    pub uplink: Option<Arc<Uplink>>,
 }
 
 impl Inbox {
     pub fn new(socket: ReadHalf<Socket>) -> Self {
-        Self { socket, received: BytesMut::new() }
+        Self { socket, received: BytesMut::new(), uplink: None }
     }
 
     /// `None` once the client has gone.
@@ -47,6 +50,14 @@ impl Inbox {
                     if room.is_some() {
                         // The rest would keep the large buffer alive.
                         self.received = self.received[..].into();
+                    }
+                    match &self.uplink {
+                        Some(uplink) if frame[0] == CONTROL => match uplink.obey(&frame[5..]) {
+                            Ok(()) => continue,
+                            Err(error) => return Some(Err(error)),
+                        },
+                        Some(uplink) => uplink.note_message(&frame),
+                        None => {}
                     }
                     let is_text = check_strings(frame[0], &frame[5..]);
                     return Some(decode(frame).map(|message| (message, is_text, room)));
@@ -120,8 +131,32 @@ fn check_strings(kind: u8, body: &[u8]) -> Result<()> {
     body.split(|byte| *byte == 0).take(count).try_for_each(check_text)
 }
 
+<<<<<<< main
 pub fn violation(message: impl Into<String>) -> Error {
     Error::new(SqlState::PROTOCOL_VIOLATION, message)
+||||||| base
+/// Nothing is read in place of bytes that are no text.
+pub fn check_text(bytes: &[u8]) -> Result<()> {
+    let unreadable = str::from_utf8(bytes).err().map(|error| bytes[error.valid_up_to()]);
+    unreadable.or(bytes.contains(&0).then_some(0)).map_or(Ok(()), |byte| {
+        let message = format!("invalid byte sequence for encoding \"UTF8\": {byte:#04x}");
+        Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+    })
+}
+
+pub fn violation(message: impl Into<String>) -> Error {
+    Error::new(SqlState::PROTOCOL_VIOLATION, message)
+}
+
+=======
+/// Nothing is read in place of bytes that are no text.
+pub fn check_text(bytes: &[u8]) -> Result<()> {
+    let unreadable = str::from_utf8(bytes).err().map(|error| bytes[error.valid_up_to()]);
+    unreadable.or(bytes.contains(&0).then_some(0)).map_or(Ok(()), |byte| {
+        let message = format!("invalid byte sequence for encoding \"UTF8\": {byte:#04x}");
+        Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+    })
+>>>>>>> growth
 }
 
 /// Whole messages that wait to be sent.
@@ -129,11 +164,15 @@ pub struct Outbox {
     socket: WriteHalf<Socket>,
     waiting: Vec<u8>,
     sent: usize,
+    /// The bytes of all flushes that have ended.
+    flushed: u64,
+    /// Messages for a gateway that go before those that wait.
+    urgent: BytesMut,
 }
 
 impl Outbox {
     pub fn new(socket: WriteHalf<Socket>) -> Self {
-        Self { socket, waiting: Vec::new(), sent: 0 }
+        Self { socket, waiting: Vec::new(), sent: 0, flushed: 0, urgent: BytesMut::new() }
     }
 
     pub fn push(&mut self, message: impl Message) {
@@ -157,19 +196,32 @@ impl Outbox {
         }
     }
 
+    /// Of all messages so far, sent or not.
+    pub fn total_bytes(&self) -> u64 {
+        self.flushed + self.waiting.len() as u64
+    }
+
     pub fn is_full(&self) -> bool {
         self.waiting.len() >= FULL_BYTES
     }
 
+    /// Sends `message` and none that wait, of which none may be half sent. May be dropped at any moment.
+    pub async fn send_ahead(&mut self, message: &[u8]) -> Result<()> {
+        self.urgent.extend_from_slice(message);
+        self.socket.write_all_buf(&mut self.urgent).await.map_err(|_| client_gone())?;
+        self.socket.flush().await.map_err(|_| client_gone())
+    }
+
     /// May be dropped at any moment: the next call goes on in mid-message.
     pub async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all_buf(&mut self.urgent).await.map_err(|_| client_gone())?;
         while self.sent < self.waiting.len() {
             match self.socket.write(&self.waiting[self.sent..]).await {
                 Ok(count @ 1..) => self.sent += count,
                 _ => return Err(client_gone()),
             }
         }
-        self.sent = 0;
+        self.flushed += std::mem::take(&mut self.sent) as u64;
         self.waiting = Vec::new();
         self.socket.flush().await.map_err(|_| client_gone())
     }
@@ -181,35 +233,6 @@ impl Outbox {
     }
 }
 
-pub fn changed_columns() -> Error {
-    Error::new(SqlState::FEATURE_NOT_SUPPORTED, CHANGED_COLUMNS)
-        .with_hint("Prepare the statement again.")
-}
-
-pub fn client_gone() -> Error {
-    Error::new(SqlState::QUERY_CANCELED, "canceling statement because the client disconnected")
-}
-
 pub fn notice_response(notice: &Error) -> NoticeResponse {
     NoticeResponse::new(error_response("NOTICE", notice).fields)
-}
-
-pub fn error_response(severity: &str, error: &Error) -> ErrorResponse {
-    const MAX_FIELD_BYTES: usize = 8 << 10;
-    let position = error.position.map(|position| position.to_string());
-    let fields = [
-        (b'S', Some(severity)),
-        (b'V', Some(severity)),
-        (b'C', Some(error.state.as_str())),
-        (b'M', Some(&error.message)),
-        (b'D', error.detail.as_deref()),
-        (b'H', error.hint.as_deref()),
-        (b'P', position.as_deref()),
-        (b'R', (error.message == CHANGED_COLUMNS).then_some(REVALIDATION)),
-    ];
-    let fields = fields.into_iter().filter_map(|(code, text)| {
-        let text = text?;
-        Some((code, text[..text.floor_char_boundary(MAX_FIELD_BYTES)].replace('\0', "")))
-    });
-    ErrorResponse::new(fields.collect())
 }

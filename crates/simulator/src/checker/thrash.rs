@@ -54,7 +54,10 @@ impl Thrash {
                 *strategies += 1;
                 *paid += usize::from(*strategies > 2);
             }
-            PivotKind::SwapSides | PivotKind::ReorderJoins | PivotKind::Resize => *paid += 1,
+            PivotKind::SwapSides
+            | PivotKind::ReorderJoins
+            | PivotKind::Resize
+            | PivotKind::ShuffleToInPlace => *paid += 1,
             _ => {}
         }
         // Four for nothing, and two for each doubling of the work, from 8 ms at 16 ns a row.

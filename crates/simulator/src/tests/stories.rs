@@ -1,12 +1,18 @@
 //! Single races, told one step at a time to the real scheduler.
 
+mod late_holders;
 mod losses;
+<<<<<<< main
 mod suspicions;
+||||||| base
+=======
+mod precautions;
+>>>>>>> growth
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_planner::query::{Equality, JoinType, ListedFile, Query};
+use pivotwell_planner::query::{Equality, JoinType, ListedFile, Query, TableSnapshot};
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
     AttemptId, Bytes, DiskId, Error, Failure, File, FileId, Finished, Heartbeat, Hello, Holder,
@@ -21,11 +27,19 @@ use crate::queries::Builder;
 
 const QUERY: QueryId = QueryId(1);
 const WORKERS: [WorkerId; 3] = [WorkerId(0), WorkerId(1), WorkerId(2)];
+const FEW_ROWS: Size = Size { rows: Rows(10), bytes: Bytes(80) };
+
+fn finished(task: &Task, size: Size) -> Finished {
+    let outputs = vec![Output { exchange: task.fragment.sink.exchange, size, ..Output::default() }];
+    Finished { outputs, ..Finished::default() }
+}
 
 struct Story {
     scheduler: Scheduler,
     now: Duration,
     running: Vec<(WorkerId, Task)>,
+    /// All other orders.
+    orders: Vec<(WorkerId, Order)>,
     released: Vec<AttemptId>,
     cancelled: Vec<AttemptId>,
     sought: Vec<FileId>,
@@ -46,6 +60,11 @@ impl Story {
 
     /// With the holder of the small table.
     fn in_mid_probe_of(recoverable: bool) -> (Self, WorkerId) {
+        Self::in_mid_probe_after(Duration::ZERO, recoverable)
+    }
+
+    /// The scan of the small table has kept its slot `busy` for so long.
+    fn in_mid_probe_after(busy: Duration, recoverable: bool) -> (Self, WorkerId) {
         let mut random = Random::seed_from_u64(0);
         let mut builder = Builder::new(100_000, &mut random);
         let probe = builder.scan(vec![vec![Some(1); 2]; 100], 1.0, 1);
@@ -59,7 +78,9 @@ impl Story {
         let mut holder = WORKERS[0];
         while story.running[0].1.fragment.sink.layout != Layout::Result {
             let (worker, task) = story.running.remove(0);
-            story.finish(worker, &task);
+            let mut finished = finished(&task, FEW_ROWS);
+            finished.counts.busy = busy;
+            story.end(worker, &task, Ok(finished));
             holder = worker;
         }
         (story, holder)
@@ -67,6 +88,13 @@ impl Story {
 
     /// A scan of twelve stored files. The first two workers hold them, and the third none.
     fn in_stored_scan() -> Self {
+        Self::in_stored_scan_with(Limits {
+            reboot_wait: Duration::from_secs(45),
+            ..Limits::default()
+        })
+    }
+
+    fn in_stored_scan_with(limits: Limits) -> Self {
         let mut random = Random::seed_from_u64(0);
         let mut builder = Builder::new(1, &mut random);
         let scan = builder.scan(vec![vec![Some(1); 2]], 1.0, 1);
@@ -82,21 +110,30 @@ impl Story {
                 zones: Arc::default(),
             }
         };
-        case.query.tables[0].files = (0..12).map(file).collect();
-        Self::begin(case.query, case.settings, false)
+        case.query.tables[0].files = TableSnapshot::of_listing(&Vec::from_iter((0..12).map(file)));
+        Self::begin_with(limits, case.query, case.settings, false)
     }
 
     fn begin(query: Query, settings: Settings, recoverable: bool) -> Self {
+        Self::begin_with(Limits::default(), query, settings, recoverable)
+    }
+
+    fn begin_with(limits: Limits, query: Query, settings: Settings, recoverable: bool) -> Self {
         let capacity =
             Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096), queries: 0 };
         let planner = Box::new(Planner::new(query, settings, capacity));
         let (running, released, pivots, outcome, journal, epoch, client) = Default::default();
         let mut story = Self {
-            scheduler: Scheduler::new(Limits::default()),
+            scheduler: Scheduler::new(limits),
             now: Duration::ZERO,
             running,
             released,
+<<<<<<< main
             cancelled: Vec::new(),
+||||||| base
+=======
+            orders: Vec::new(),
+>>>>>>> growth
             sought: Vec::new(),
             pivots,
             outcome,
@@ -124,6 +161,7 @@ impl Story {
                 Action::Send { worker, order: Order::Run(task) } => {
                     self.running.push((worker, task))
                 }
+                Action::Send { worker, order } => self.orders.push((worker, order)),
                 Action::Collect { query, attempt, .. } => {
                     self.step(Event::Collected { query, attempt, outcome: Ok(()) })
                 }
@@ -173,13 +211,11 @@ impl Story {
     }
 
     fn finish(&mut self, worker: WorkerId, task: &Task) {
-        self.finish_with(worker, task, Size { rows: Rows(10), bytes: Bytes(80) });
+        self.finish_with(worker, task, FEW_ROWS);
     }
 
     fn finish_with(&mut self, worker: WorkerId, task: &Task, size: Size) {
-        let outputs =
-            vec![Output { exchange: task.fragment.sink.exchange, size, ..Output::default() }];
-        self.end(worker, task, Ok(Finished { outputs, ..Finished::default() }));
+        self.end(worker, task, Ok(finished(task, size)));
     }
 
     /// A second passes in which only these workers are heard.
@@ -284,26 +320,12 @@ fn a_lost_broadcast_stops_only_the_workers_that_may_not_have_built_it() {
     assert_eq!(story.released, [first.attempt, built.attempt]);
 }
 
-#[test]
-fn what_a_slow_holder_has_is_computed_again_by_another() {
-    let (mut story, holder) = Story::in_mid_probe_of(false);
-    let (probing, readers) =
-        (story.running[0].1.stage, WORKERS.into_iter().filter(|&it| it != holder));
-    for worker in readers {
-        let slow_sources = vec![(QUERY, holder.to_string())];
-        let report = Report::Heartbeat(Heartbeat { slow_sources, ..Heartbeat::default() });
-        story.step(Event::Reported { worker, report });
-    }
-    for (worker, task) in std::mem::take(&mut story.running) {
-        story.end(worker, &task, Err(Failure::Cancelled));
-    }
-    let [(worker, again)] = &story.running[..] else { panic!("{:?}", story.running) };
-    assert!(*worker != holder && again.stage < probing);
-}
-
 /// The first task of a stored scan fails with `state`, for want of its file.
 fn missing_a_file(state: SqlState) -> (Story, FileId) {
-    let mut story = Story::in_stored_scan();
+    missing_a_file_in(Story::in_stored_scan(), state)
+}
+
+fn missing_a_file_in(mut story: Story, state: SqlState) -> (Story, FileId) {
     let (worker, task) = story.running.remove(0);
     let file = file_of(&task).id;
     let error = Error::new(state, "no copy");
@@ -336,8 +358,12 @@ fn a_file_is_called_lost_only_when_no_disk_has_it() {
 
 /// Until the query fails. Each lookup says that so many holders are `silent`.
 fn time_to_give_up(silent: usize) -> Duration {
+    time_to_give_up_in(Story::in_stored_scan(), silent)
+}
+
+fn time_to_give_up_in(story: Story, silent: usize) -> Duration {
     const TIME_TO_FAIL: u32 = 3;
-    let (mut story, file) = missing_a_file(SqlState::IO_ERROR);
+    let (mut story, file) = missing_a_file_in(story, SqlState::IO_ERROR);
     let error = Error::new(SqlState::IO_ERROR, "no copy");
     let earlier = story.running.len();
     while story.outcome.is_none() {
@@ -366,6 +392,15 @@ fn silent_holders_are_waited_for() {
     for time in [1, 2].map(time_to_give_up) {
         assert!((45..=46).contains(&time.as_secs()), "{time:?} after the first failure");
     }
+}
+
+#[test]
+fn by_default_a_reboot_has_ten_minutes_and_a_replaced_disk_none() {
+    let seconds = |silent| {
+        time_to_give_up_in(Story::in_stored_scan_with(Limits::default()), silent).as_secs()
+    };
+    assert!((600..=601).contains(&seconds(1)), "{}", seconds(1));
+    assert!((5..=7).contains(&seconds(0)), "{}", seconds(0));
 }
 
 #[test]

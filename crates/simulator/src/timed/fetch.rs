@@ -1,45 +1,46 @@
-//! One attempt's calls to the holders of its input, and its reports of the slow ones.
+//! One attempt's calls to the holders of its input.
 //!
-//! The limits and the rule of slowness are those of `reader.rs` and `slow_sources.rs` in the exchange
-//! crate, which a pure crate cannot link. A change to them there must be made here too.
+//! The limits are those of `reader.rs` in the exchange crate, which a pure crate cannot link. A reader
+//! uses a reply only once it is whole, so it can always turn to another holder, and loses what it had.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use pivotwell_protocol::{AttemptId, ExchangeId, Moves, OpenReply, ReadPace, Stall};
+
+use super::pricing::CALL;
+
 const CALLS_AT_ONCE: usize = 8;
 /// A reader with more holders than this calls so many at once.
 const MANY_HOLDERS: usize = 32;
-const SHORTEST_LAG: Duration = Duration::from_millis(600);
-const LAG_FACTOR: f64 = 4.0;
-const FEWEST_TO_COMPARE: usize = 3;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Request {
     pub holder: usize,
     /// What the reply costs the holder, if it has few peers.
     pub work: f64,
     pub rows_sent: f64,
-    /// All the rows of the outputs that are read, by which the holder is allowed its time.
-    pub rows_held: f64,
+    /// Empty for a stored file.
+    pub outputs: Vec<(ExchangeId, AttemptId)>,
 }
 
 #[derive(Default)]
 pub struct Fetch {
+    began: Duration,
     waiting: Vec<Request>,
-    /// Each with the time at which it was made.
-    open: Vec<(Request, Duration)>,
+    /// Each with its number among the attempt's calls.
+    open: Vec<(usize, Request, OpenReply)>,
+    made: usize,
     /// A reply keeps its place among the open calls until the reader has got to it.
-    unread: VecDeque<(Request, Duration)>,
-    /// Of the replies that have been read: how many, their time, and their holders' rows.
+    unread: VecDeque<OpenReply>,
     read: usize,
-    took: Duration,
-    rows_held: f64,
+    pace: ReadPace,
 }
 
 impl Fetch {
     /// The last request is made first.
-    pub fn new(waiting: Vec<Request>) -> Self {
-        Self { waiting, ..Self::default() }
+    pub fn new(waiting: Vec<Request>, now: Duration) -> Self {
+        Self { began: now, pace: ReadPace::new(waiting.len()), waiting, ..Self::default() }
     }
 
     pub fn calls(&self) -> usize {
@@ -50,43 +51,73 @@ impl Fetch {
         self.unread.len() + self.read
     }
 
-    pub fn next_call(&mut self, now: Duration) -> Option<Request> {
+    /// With the call's number.
+    pub fn next_call(&mut self, now: Duration) -> Option<(usize, &Request)> {
         let at_once = if self.calls() > MANY_HOLDERS { MANY_HOLDERS } else { CALLS_AT_ONCE };
         let request = self.waiting.pop_if(|_| self.open.len() + self.unread.len() < at_once)?;
-        self.open.push((request, now));
-        Some(request)
+        self.made += 1;
+        self.open.push((self.made, request, OpenReply::new(now - self.began)));
+        self.open.last().map(|it| (it.0, &it.1))
     }
 
-    pub fn answer(&mut self, holder: usize) {
-        self.unread.extend(self.open.extract_if(.., |it| it.0.holder == holder));
+    pub fn receive(&mut self, call: usize, rows: f64, is_last: bool, now: Duration) {
+        let Some(position) = self.open.iter().position(|it| it.0 == call) else { return };
+        self.open[position].2.receive(rows, now - self.began);
+        if is_last {
+            self.unread.push_back(self.open.remove(position).2);
+        }
     }
 
     /// The reader has done this share of its work.
     pub fn read_up_to(&mut self, share: f64, now: Duration) {
         let reached = (share * (self.calls() + 1) as f64) as usize;
         while self.read < reached
-            && let Some((request, asked_at)) = self.unread.pop_front()
+            && let Some(reply) = self.unread.pop_front()
         {
             self.read += 1;
-            self.took += now - asked_at;
-            self.rows_held += request.rows_held;
+            self.pace.end(&reply, now - self.began);
         }
     }
 
-    pub fn awaited_holders(&self) -> impl Iterator<Item = usize> {
-        self.open.iter().map(|it| it.0.holder)
+    /// The holder and the number of each call that is open.
+    pub fn open_calls(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.open.iter().map(|it| (it.1.holder, it.0))
     }
 
-    pub fn slow_holders(&self, now: Duration) -> impl Iterator<Item = usize> {
-        let lags = move |&&(request, asked_at): &&(Request, Duration)| {
-            let age = now - asked_at;
-            let share = (request.rows_held / self.rows_held).max(1.0 / self.read as f64);
-            // Only the reads of exchanges are judged, and not those of stored files.
-            request.rows_held > 0.0
-                && self.read >= FEWEST_TO_COMPARE
-                && age > SHORTEST_LAG
-                && age.as_secs_f64() > LAG_FACTOR * share * self.took.as_secs_f64()
-        };
-        self.open.iter().filter(lags).map(|it| it.0.holder)
+    /// Only the reads of exchanges are reported, and not those of stored files.
+    pub fn stall(&self, now: Duration) -> Option<(usize, Stall)> {
+        let open = self.open.iter().filter(|it| !it.1.outputs.is_empty());
+        self.pace.stall(open.map(|it| (it.1.holder, it.2)), now - self.began)
+    }
+
+    /// Turns to the new holders of moved outputs. Returns the open calls that it has dropped.
+    pub fn follow(&mut self, moves: &Moves) -> Vec<(usize, usize)> {
+        let new_holder = |it: &(_, _)| moves.follow(it.0, it.1)?.holder.parse().ok();
+        let moved = |it: &Request| it.outputs.iter().filter_map(new_holder).count();
+        let mut again: Vec<_> = self.waiting.extract_if(.., |it| moved(it) > 0).collect();
+        let mut dropped = Vec::new();
+        let is_left = |it: &mut (_, Request, _)| 2 * moved(&it.1) >= it.1.outputs.len().max(1);
+        for (call, request, _) in self.open.extract_if(.., is_left) {
+            dropped.push((request.holder, call));
+            again.push(request);
+        }
+        for Request { holder, work, rows_sent, outputs } in again {
+            for output in &outputs {
+                let holder = new_holder(output).unwrap_or(holder);
+                let queued = self.waiting.iter().position(|it| it.holder == holder);
+                let position = queued.unwrap_or_else(|| {
+                    self.waiting.push(Request { holder, work: CALL, ..Request::default() });
+                    self.waiting.len() - 1
+                });
+                let request = &mut self.waiting[position];
+                request.work += (work - CALL) / outputs.len() as f64;
+                request.rows_sent += rows_sent / outputs.len() as f64;
+                request.outputs.push((
+                    output.0,
+                    moves.follow(output.0, output.1).map_or(output.1, |it| it.to),
+                ));
+            }
+        }
+        dropped
     }
 }

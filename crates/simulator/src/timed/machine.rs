@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pivotwell_protocol::{
     AttemptId, AttemptUsage, Bytes, Counts, DiskId, Failure, Finished, Heartbeat, Hello,
-    JoinCounts, Mount, Order, Pace, QueryId, Report, Rows, StageId, StepUsage, Task, TrafficUsage,
-    Usage, WorkerId,
+    JoinCounts, LONGEST_WAIT_FOR_A_TURN, Mount, Order, Pace, Precedence, QueryId, Report, Rows,
+    StageId, StalledReader, StepUsage, Task, TrafficUsage, Usage, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::RngExt;
@@ -26,15 +26,27 @@ const ONE_SICK_IN: u32 = 60;
 /// About once in so many steps, a machine runs at a fifth of its speed for a spell.
 const STEPS_BETWEEN_SPELLS: u32 = 200_000;
 const SPELL: Duration = Duration::from_secs(3);
+const PAGE_ROWS: f64 = 16_384.0;
 
+#[derive(Default)]
 pub struct Machine {
     id: u32,
+    /// The number of its stored files' disk, which its successor takes over.
+    disk: u32,
+    /// When it dies, a new machine takes its place.
+    pub is_replaced: bool,
     pub speed: f64,
+    /// The most of its time that it can spend on serving, as a slow network card would bound it.
+    pub serving_share: f64,
+    /// Until then it neither works nor answers.
+    pub paused_until: Duration,
     slow_until: Duration,
     beat: Duration,
     queries: BTreeMap<QueryId, Open>,
     attempts: Vec<Attempt>,
     cancelled: Vec<Attempt>,
+    /// The calls that its attempts no longer wait for: each one's holder, attempt and number.
+    dropped: Vec<(usize, (QueryId, AttemptId), usize)>,
     serving: VecDeque<Call>,
     peers: Peers,
     /// What has not been reported yet.
@@ -45,7 +57,7 @@ pub struct Machine {
 struct Open {
     inputs: Inputs,
     read_from: BTreeSet<usize>,
-    due: Duration,
+    precedence: Precedence,
 }
 
 #[derive(Default)]
@@ -57,15 +69,22 @@ struct Attempt {
     /// The time that it has had the core for.
     cpu: Duration,
     fetch: Fetch,
-    deadline: Duration,
+    waits_since: Duration,
     finished: Finished,
 }
 
+#[derive(Clone, Copy)]
 struct Call {
     reader: usize,
     attempt: (QueryId, AttemptId),
-    request: Request,
+    number: usize,
+    holder: usize,
+    rows: f64,
+    is_for_files: bool,
+    work: f64,
     left: f64,
+    /// The rows of the page that is being made.
+    page: f64,
 }
 
 pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events: &mut Vec<Event>) {
@@ -73,61 +92,100 @@ pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events:
     if random.random_ratio((all.len() as u32).min(STEPS_BETWEEN_SPELLS), STEPS_BETWEEN_SPELLS) {
         all[random.random_range(0..all.len())].slow_until = now + SPELL;
     }
-    for machine in all.iter_mut() {
+    for machine in all.iter_mut().filter(|it| it.paused_until <= now) {
         let speed = if now < machine.slow_until { machine.speed / 5.0 } else { machine.speed };
         let time = speed * STEP.as_nanos() as f64;
-        let served = machine.serve(time * (1.0 - LEAST_FOR_COMPUTING), speed, &mut answered);
+        let served = machine.serve(time * machine.serving_share, speed, &mut answered);
         machine.call(now, &mut made);
         machine.compute(time - served, speed, now);
-        for attempt in &machine.cancelled {
-            dropped.extend(attempt.fetch.awaited_holders().map(|holder| (holder, attempt.id)));
-        }
+        dropped.append(&mut machine.dropped);
         machine.report(now, events);
     }
     for call in made {
-        let holder = &mut all[call.request.holder];
+        let holder = &mut all[call.holder];
         holder.peers.meet(call.reader, now);
         holder.serving.push_back(call);
     }
-    for (holder, attempt) in dropped {
-        all[holder].serving.retain(|call| call.attempt != attempt);
+    for (holder, attempt, number) in dropped {
+        all[holder].serving.retain(|call| (call.attempt, call.number) != (attempt, number));
     }
-    answered.into_iter().for_each(|call| all[call.reader].receive(&call));
+    // A stored file has other copies, which are taken to answer at once.
+    for absent in all.iter_mut().filter(|it| now < it.paused_until && !it.serving.is_empty()) {
+        let (of_files, of_outputs): (VecDeque<_>, _) =
+            absent.serving.drain(..).partition(|call| call.is_for_files);
+        absent.serving = if absent.is_dead() { VecDeque::new() } else { of_outputs };
+        answered.extend(of_files.into_iter().map(|call| Call { left: 0.0, ..call }));
+    }
+    answered.into_iter().for_each(|call| all[call.reader].receive(&call, now));
 }
 
 impl Machine {
     pub fn new(id: u32, random: &mut Random) -> Self {
         let health = if random.random_ratio(1, ONE_SICK_IN) { 1.0 / 3.0 } else { 1.0 };
         let (speed, beat) = (health * random.random_range(0.5..1.0), Pace::default().beat);
-        let (slow_until, queries, attempts, cancelled, serving, peers, traffic) =
-            Default::default();
-        Self { id, speed, slow_until, beat, queries, attempts, cancelled, serving, peers, traffic }
+        Self {
+            id,
+            disk: id,
+            speed,
+            serving_share: 1.0 - LEAST_FOR_COMPUTING,
+            beat,
+            ..Self::default()
+        }
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.paused_until == Duration::MAX
+    }
+
+    /// Returns the machine that takes its place under the number `id`, if one does.
+    pub fn die(&mut self, id: u32) -> Option<Self> {
+        self.paused_until = Duration::MAX;
+        let Self { disk, speed, serving_share, .. } = *self;
+        let beat = Pace::default().beat;
+        self.is_replaced.then(|| Self { id, disk, speed, serving_share, beat, ..Self::default() })
     }
 
     pub fn hello(&self) -> Hello {
-        let (name, disk) = (self.id.to_string(), Mount { id: DiskId(self.id.into()), run: 0 });
+        let (name, disk) = (self.id.to_string(), Mount { id: DiskId(self.disk.into()), run: 0 });
         let (address, version, memory_budget) = (name.clone(), String::new(), Bytes::mib(2900));
         Hello { name, address, version, slots: 1, memory_budget, disk, zone: None }
     }
 
     pub fn obey(&mut self, order: Order) {
         match order {
-            Order::Seal { query, manifest } => {
+            Order::Seal { query, manifest, route } => {
                 let open = self.queries.entry(query).or_default();
+                let parent = route.get(1).and_then(|it| it.address.parse().ok());
+                open.inputs.parents.insert(manifest.exchange, parent);
                 open.inputs.manifests.insert(manifest.exchange, manifest);
+            }
+            Order::Moved { query, moves } => {
+                let known =
+                    self.queries.entry(query).or_default().inputs.moves.get_or_insert_default();
+                moves.into_iter().for_each(|moved| known.add(moved));
+                for it in self.attempts.iter_mut().filter(|it| it.id.0 == query) {
+                    let calls = it.fetch.follow(known).into_iter();
+                    self.dropped.extend(calls.map(|(holder, call)| (holder, it.id, call)));
+                }
             }
             Order::Cancel { query, attempt } => self.cancel(|id| id == (query, attempt)),
             Order::Close { query } => {
                 self.queries.remove(&query);
                 self.cancel(|id| id.0 == query);
             }
+            Order::Due(ranks) => ranks.into_iter().for_each(|(query, due)| {
+                self.queries.entry(query).and_modify(|open| open.precedence.revise(due));
+            }),
             Order::Pace(pace) => self.beat = pace.beat,
             _ => {}
         }
     }
 
     fn cancel(&mut self, doomed: impl Fn((QueryId, AttemptId)) -> bool) {
-        self.cancelled.extend(self.attempts.extract_if(.., |it| doomed(it.id)));
+        for it in self.attempts.extract_if(.., |it| doomed(it.id)) {
+            self.dropped.extend(it.fetch.open_calls().map(|(holder, call)| (holder, it.id, call)));
+            self.cancelled.push(it);
+        }
     }
 
     pub fn start(&mut self, task: Task, case: Option<&mut Case>, now: Duration) {
@@ -135,14 +193,15 @@ impl Machine {
             Attempt { id: (task.query, task.attempt), stage: task.stage, ..Attempt::default() };
         let Some(case) = case else { return self.cancelled.push(attempt) };
         let open = self.queries.entry(task.query).or_default();
-        open.due = now + task.due.min(Duration::from_secs(1));
+        open.precedence = Precedence::new(task.due);
         let Price { computing, receiving, mut requests, finished } =
-            price(&task, case, &mut open.inputs, self.id as usize);
+            price(&task, case, &mut open.inputs, self.id as usize, self.disk as usize);
         let first = task.attempt.0 as usize * 7919;
         requests.sort_by_key(|it| (it.holder + first).wrapping_mul(0x9E37_79B9_7F4A_7C15));
         let work = computing + receiving * self.peers.cost_factor(requests.len());
-        let (fetch, deadline) = (Fetch::new(requests), open.deadline(now));
-        self.attempts.push(Attempt { work, fetch, deadline, finished, ..attempt });
+        let (mut fetch, waits_since) = (Fetch::new(requests, now), now);
+        open.inputs.moves.iter().for_each(|moves| drop(fetch.follow(moves)));
+        self.attempts.push(Attempt { work, fetch, waits_since, finished, ..attempt });
     }
 
     /// Serves its callers in turn. Returns how much of `time` that took.
@@ -156,11 +215,14 @@ impl Machine {
             (call.left, left) = (call.left - turn, left - turn);
             let traffic = self.traffic.entry(call.attempt.0).or_default();
             traffic.cpu += on_the_clock(turn * factor, speed);
-            if call.left > 0.0 {
-                self.serving.push_back(call);
-            } else {
+            call.page += call.rows * turn / call.work;
+            if call.left <= 0.0 || call.page >= PAGE_ROWS {
                 traffic.sent += call.bytes();
                 answered.push(call);
+                call.page = 0.0;
+            }
+            if call.left > 0.0 {
+                self.serving.push_back(call);
             }
         }
         time - left * factor
@@ -170,17 +232,29 @@ impl Machine {
         let reader = self.id as usize;
         for it in &mut self.attempts {
             it.fetch.read_up_to(it.done / it.work, now);
-            while let Some(request) = it.fetch.next_call(now) {
-                self.peers.meet(request.holder, now);
-                made.push(Call { reader, attempt: it.id, request, left: request.work });
+            while let Some((number, request)) = it.fetch.next_call(now) {
+                let Request { holder, work: left, rows_sent: rows, .. } = *request;
+                self.peers.meet(holder, now);
+                let (attempt, is_for_files) = (it.id, request.outputs.is_empty());
+                made.push(Call {
+                    reader,
+                    attempt,
+                    number,
+                    holder,
+                    rows,
+                    is_for_files,
+                    work: left,
+                    left,
+                    page: 0.0,
+                });
             }
         }
     }
 
-    fn receive(&mut self, call: &Call) {
-        let (query, holder) = (call.attempt.0, call.request.holder);
+    fn receive(&mut self, call: &Call, now: Duration) {
+        let (query, holder) = (call.attempt.0, call.holder);
         let attempts = self.attempts.iter_mut().filter(|it| it.id == call.attempt);
-        attempts.for_each(|it| it.fetch.answer(holder));
+        attempts.for_each(|it| it.fetch.receive(call.number, call.page, call.left <= 0.0, now));
         if let Some(open) = self.queries.get_mut(&query) {
             let traffic = self.traffic.entry(query).or_default();
             traffic.received += call.bytes();
@@ -190,13 +264,17 @@ impl Machine {
 
     fn compute(&mut self, time: f64, speed: f64, now: Duration) {
         let able = self.attempts.iter_mut().filter(|it| it.done < it.fetched());
-        let Some(attempt) = able.min_by_key(|it| it.deadline) else { return };
+        let rank = |it: &Attempt| {
+            let is_patient = now < it.waits_since + LONGEST_WAIT_FOR_A_TURN;
+            self.queries.get(&it.id.0).filter(|_| is_patient).map(|it| it.precedence.rank())
+        };
+        let Some(attempt) = able.min_by_key(|it| (rank(it), it.waits_since)) else { return };
         attempt.done += time;
         attempt.cpu += on_the_clock(time, speed);
         attempt.finished.counts.busy += STEP;
         if let Some(open) = self.queries.get_mut(&attempt.id.0) {
-            open.due += 5 * STEP;
-            attempt.deadline = open.deadline(now);
+            open.precedence.charge(STEP, 1);
+            attempt.waits_since = now;
         }
     }
 
@@ -221,15 +299,16 @@ impl Machine {
         traffic: &mut BTreeMap<QueryId, TrafficUsage>,
         now: Duration,
     ) -> Heartbeat {
-        let slow = attempts
-            .iter()
-            .flat_map(|it| it.fetch.slow_holders(now).map(|holder| (it.id.0, holder.to_string())));
+        let stalled = attempts.iter().filter(|it| it.done >= it.fetched()).filter_map(|it| {
+            let ((query, attempt), (holder, stall)) = (it.id, it.fetch.stall(now)?);
+            Some(StalledReader { query, attempt: Some(attempt), holder: holder.to_string(), stall })
+        });
         let usage = std::mem::take(traffic)
             .into_iter()
             .map(|(query, traffic)| (query, Usage { traffic, ..Usage::default() }));
         Heartbeat {
             running: attempts.iter().map(|it| (it.id.0, it.id.1, it.counts())).collect(),
-            slow_sources: slow.collect(),
+            stalled_readers: stalled.collect(),
             usage: usage.collect(),
             ..Heartbeat::default()
         }
@@ -243,14 +322,7 @@ fn on_the_clock(work: f64, speed: f64) -> Duration {
 
 impl Call {
     fn bytes(&self) -> Bytes {
-        Bytes(self.request.rows_sent as u64 * ROW_BYTES)
-    }
-}
-
-impl Open {
-    /// By the rule of a real worker's turns.
-    fn deadline(&self, now: Duration) -> Duration {
-        now + (self.due.saturating_sub(now) / 5).min(Duration::from_millis(200))
+        Bytes(self.page as u64 * ROW_BYTES)
     }
 }
 

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pivotwell_planner::query::{Column, Equality, JoinType, ListedFile, Query, Relation, Table};
+use pivotwell_planner::query::{
+    Column, Equality, JoinType, ListedFile, Query, Relation, Table, TableSnapshot,
+};
 use pivotwell_protocol::{
     Aggregate, AttemptId, Bytes, ColumnId, DiskId, File, FileId, Holder, Piece, Rows, Stored,
-    TableId,
+    Stripe, TableId,
 };
 use rand::RngExt;
 
@@ -20,6 +22,7 @@ const LARGEST_FILE: u64 = 12 * ROW_GROUP;
 const NEIGHBOURS: u32 = 8;
 /// In a skewed join, the last of so many parts of the largest table has only the hot key.
 const HOT_PART: usize = 10;
+const REPORT_OVER_JOIN: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -35,6 +38,10 @@ pub enum Kind {
     Join,
     /// The same, with one key in all the rows of the largest table's last files.
     LateSkew,
+    /// A shuffle of several times those tables.
+    Report,
+    /// The largest table as a large load lays it out, in stripes, against a broadcast.
+    Striped,
 }
 
 pub const PEAK_HOUR: [(Kind, u32); 5] = [
@@ -77,6 +84,7 @@ impl Case {
 
 pub struct Tables {
     scans: Vec<ListedFile>,
+    striped_scans: Vec<ListedFile>,
     shipments: Vec<ListedFile>,
     customers: Vec<ListedFile>,
     depots: Vec<ListedFile>,
@@ -88,6 +96,7 @@ impl Tables {
         let mut store = |rows| store(rows, setup.workers, random);
         Self {
             scans: store(all),
+            striped_scans: store_in_stripes(setup),
             shipments: store(all / 3),
             customers: store(all / 30_000),
             depots: store(1000),
@@ -97,8 +106,15 @@ impl Tables {
     pub fn draw(&self, kind: Kind, random: &mut Random) -> (Case, Query) {
         let mut found = [self.scans[random.random_range(0..self.scans.len())].clone()];
         found[0].row_groups.truncate(1);
+        let repeated = |files: &[ListedFile]| -> Vec<_> {
+            let copies = if kind == Kind::Report { REPORT_OVER_JOIN } else { 0 };
+            files.iter().cycle().take(files.len() * copies).cloned().collect()
+        };
+        let (all_scans, all_shipments) = (repeated(&self.scans), repeated(&self.shipments));
         let tables: &[(&[ListedFile], f64)] = match kind {
             Kind::Lookup => &[(&found, 1e-4), (&self.depots, 1.0)],
+            Kind::Report => &[(&all_scans, 1.0), (&all_shipments, 1.0)],
+            Kind::Striped => &[(&self.striped_scans, 1.0), (&self.depots, 1.0)],
             Kind::Sieve => &[(&self.shipments, 1.0), (&self.depots, 0.05)],
             Kind::History => &[(&self.scans, 1.0), (&self.shipments, 1e-4), (&self.depots, 1.0)],
             Kind::Star => &[(&self.scans, 1.0), (&self.customers, 1.0), (&self.depots, 1.0)],
@@ -115,20 +131,36 @@ impl Tables {
 }
 
 fn store(rows: u64, workers: u32, random: &mut Random) -> Vec<ListedFile> {
-    let cut =
-        |rows: u64, each: u64| (0..rows).step_by(each as usize).map(move |at| each.min(rows - at));
-    let holder = |id: u32| Arc::new(Holder { disk: DiskId(id.into()), ..Holder::default() });
     let each = rows.div_ceil(2 * u64::from(workers)).clamp(ROW_GROUP, LARGEST_FILE);
     let files = (random.random_range(0..workers)..).zip(cut(rows, each)).map(|(number, rows)| {
         let second = number + random.random_range(1..=NEIGHBOURS.min(workers - 1));
-        let holders = vec![holder(number % workers), holder(second % workers)];
-        let id = FileId { part: number.into(), ..FileId::default() };
-        let stored = Some(Stored { id, holders, ..Stored::default() });
-        let groups = cut(rows, ROW_GROUP).map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES)));
-        let file = Arc::new(File { stored, ..File::default() });
-        ListedFile { file, row_groups: groups.collect(), zones: Arc::default() }
+        stored_file(number, rows, [number % workers, second % workers])
     });
     files.collect()
+}
+
+fn store_in_stripes(Setup { workers, rows_a_worker, .. }: Setup) -> Vec<ListedFile> {
+    let (laps, mut files) = (u32::from(Stripe::MOST_LAPS), Vec::new());
+    for stripe in 0..laps * workers {
+        let second = stripe + 1 + stripe / workers % pivotwell_protocol::NEIGHBOURS as u32;
+        for rows in cut(rows_a_worker / u64::from(laps), LARGEST_FILE) {
+            files.push(stored_file(files.len() as u32, rows, [stripe % workers, second % workers]));
+        }
+    }
+    files
+}
+
+fn stored_file(number: u32, rows: u64, disks: [u32; 2]) -> ListedFile {
+    let holder = |id: u32| Arc::new(Holder { disk: DiskId(id.into()), ..Holder::default() });
+    let id = FileId { part: number.into(), ..FileId::default() };
+    let stored = Some(Stored { id, holders: disks.map(holder).into(), ..Stored::default() });
+    let groups = cut(rows, ROW_GROUP).map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES)));
+    let file = Arc::new(File { stored, ..File::default() });
+    ListedFile { file, row_groups: groups.collect(), zones: Arc::default() }
+}
+
+fn cut(rows: u64, each: u64) -> impl Iterator<Item = u64> {
+    (0..rows).step_by(each as usize).map(move |at| each.min(rows - at))
 }
 
 /// Joins the first table to each of the others on their unique keys, and makes one row of it all.
@@ -137,7 +169,7 @@ fn counted_star(tables: &[(&[ListedFile], f64)]) -> Query {
         name: "table".into(),
         sorted_by: None,
         catalog_rows: files.iter().flat_map(|file| &file.row_groups).map(|group| group.0).sum(),
-        files: files.to_vec(),
+        files: TableSnapshot::of_listing(files),
     });
     let listed: Vec<_> = listed.collect();
     let key = |table: &Table| {

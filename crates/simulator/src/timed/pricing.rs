@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    BUCKETS, Blocks, BroadcastId, Bytes, Counts, ExchangeId, Finished, HotBucket, JoinCounts,
-    Layout, Manifest, Operator, Output, Piece, Rows, Selection, Size, Source, Step, Task,
+    ALL_BUCKETS, BUCKET_BITS, Blocks, BroadcastId, Bytes, Counts, ExchangeId, Finished, HotBucket,
+    JoinCounts, Layout, Manifest, Moves, Operator, Output, Piece, Rows, Selection, Size, Source,
+    Step, Task,
 };
 
 use super::fetch::Request;
 use super::mix::{Case, ROW_BYTES};
 
 const TASK: f64 = 2e6;
-const CALL: f64 = 0.2e6;
+pub const CALL: f64 = 0.2e6;
 /// For each row.
 const SCAN: f64 = 40.0;
 const JOIN: f64 = 20.0;
@@ -27,6 +28,9 @@ const HOT_BUCKET: u16 = 7;
 #[derive(Default)]
 pub struct Inputs {
     pub manifests: BTreeMap<ExchangeId, Arc<Manifest>>,
+    /// The machine that passes a broadcast of each exchange on to this one.
+    pub parents: BTreeMap<ExchangeId, Option<usize>>,
+    pub moves: Option<Moves>,
     built: BTreeSet<BroadcastId>,
 }
 
@@ -38,9 +42,9 @@ pub struct Price {
     pub finished: Finished,
 }
 
-pub fn price(task: &Task, case: &mut Case, inputs: &mut Inputs, own: usize) -> Price {
+pub fn price(task: &Task, case: &mut Case, inputs: &mut Inputs, own: usize, disk: usize) -> Price {
     let mut pricing =
-        Pricing { case, inputs, own, work: TASK, hot_rows: 0.0, requests: BTreeMap::new() };
+        Pricing { case, inputs, own, disk, work: TASK, hot_rows: 0.0, requests: BTreeMap::new() };
     let finished = pricing.price(task);
     let requests: Vec<_> = pricing.requests.into_values().collect();
     let receiving = requests.iter().map(|request| CALL + request.rows_sent * MOVE).sum();
@@ -52,6 +56,7 @@ struct Pricing<'a> {
     case: &'a mut Case,
     inputs: &'a mut Inputs,
     own: usize,
+    disk: usize,
     work: f64,
     /// Of the rows that have been read, those with the hot key.
     hot_rows: f64,
@@ -74,10 +79,12 @@ impl Pricing<'_> {
                     let side = join.build.side.iter();
                     match join.build.broadcast {
                         Some(id) if !self.inputs.built.insert(id) => {}
-                        Some(_) => side.for_each(|blocks| _ = self.read(blocks)),
+                        Some(_) => side.for_each(|blocks| {
+                            _ = self.read(blocks, self.inputs.parents[&blocks.exchange])
+                        }),
                         None => side
                             .filter_map(|blocks| blocks.within(&task.slice.buckets))
-                            .for_each(|blocks| shuffled += self.read(&blocks)),
+                            .for_each(|blocks| shuffled += self.read(&blocks, None)),
                     }
                     self.work += rows * JOIN;
                     let probed = Rows(rows as u64);
@@ -94,6 +101,13 @@ impl Pricing<'_> {
                 Step::Apply(Operator::PartialAggregate(_) | Operator::FinalAggregate(_)) => {
                     (rows, hot_share) = (1.0, 0.0);
                 }
+                Step::Apply(Operator::HotKeyFilter(filter)) => {
+                    self.work += rows * SIFT / 2.0;
+                    (rows, hot_share) = match filter.keeps_hot {
+                        true => ((rows * hot_share).max(1.0), 1.0),
+                        false => (rows * (1.0 - hot_share), 0.0),
+                    };
+                }
                 Step::Apply(_) => {}
             }
         }
@@ -108,6 +122,7 @@ impl Pricing<'_> {
         if hot_share > 0.0 && matches!(&sink.layout, Layout::Hashed(keys) if !keys.is_empty()) {
             let size = size_of((rows.0 as f64 * hot_share) as u64);
             self.case.hot_rows.insert(task.attempt, size.rows);
+            output.hot_keys.push((u64::from(HOT_BUCKET) << (64 - BUCKET_BITS), size.rows));
             output.hot_buckets.push(HotBucket { bucket: HOT_BUCKET, size });
         }
         Finished { counts, outputs: vec![output], inline_result: None }
@@ -115,26 +130,28 @@ impl Pricing<'_> {
 
     fn read_piece(&mut self, piece: &Piece) -> f64 {
         let part = match piece {
-            Piece::Blocks(blocks) => return self.read(blocks),
+            Piece::Blocks(blocks) => return self.read(blocks, None),
             Piece::Rows(part) => part,
         };
         let rows = (part.rows.end - part.rows.start) as f64;
         self.work += rows * SCAN;
         let holders = part.file.stored.iter().flat_map(|it| &it.holders);
         let holders = holders.map(|holder| holder.disk.0 as usize);
-        if let Some(first) = holders.min_by_key(|&holder| holder != self.own) {
+        if let Some(first) = holders.min_by_key(|&holder| holder != self.disk)
+            && first != self.disk
+        {
             self.fetch(Request { holder: first, rows_sent: rows, ..Request::default() });
         }
         rows
     }
 
-    fn read(&mut self, blocks: &Blocks) -> f64 {
+    fn read(&mut self, blocks: &Blocks, parent: Option<usize>) -> f64 {
         let (buckets, share) = match &blocks.selection {
             Selection::Buckets(buckets) => (buckets.clone(), 1.0),
             Selection::Shares { buckets, shares, of } => {
                 (buckets.clone(), shares.len() as f64 / f64::from(*of))
             }
-            Selection::Keys { .. } => (0..BUCKETS, 1.0),
+            Selection::Keys { .. } => (ALL_BUCKETS, 1.0),
         };
         let sifting = if share < 1.0 { SIFT } else { 0.0 };
         let manifest = self.inputs.manifests[&blocks.exchange].clone();
@@ -142,18 +159,22 @@ impl Pricing<'_> {
         let outputs = manifest.locate(&blocks.outputs).unwrap_or_default();
         for output in outputs.iter().filter(|output| output.rows.0 > 0) {
             let hot = self.case.hot_rows.get(&output.attempt).map_or(0.0, |rows| rows.0 as f64);
-            let even = (output.rows.0 as f64 - hot) * buckets.len() as f64 / f64::from(BUCKETS);
-            let hot = if buckets.contains(&HOT_BUCKET) { hot } else { 0.0 };
+            let even = (output.rows.0 as f64 - hot) * buckets.share_of(&ALL_BUCKETS);
+            let hot = if buckets.touched().contains(&HOT_BUCKET) { hot } else { 0.0 };
             let request = &mut requests[output.holder as usize];
             request.work += (even + hot) * sifting;
             request.rows_sent += (even + hot) * share;
-            request.rows_held += output.rows.0 as f64;
+            request.outputs.push((blocks.exchange, output.attempt));
             self.hot_rows += hot * share;
         }
         let rows = requests.iter().map(|request| request.rows_sent).sum();
         for (holder, request) in manifest.holders.iter().zip(requests) {
-            if request.rows_held > 0.0 {
-                self.fetch(Request { holder: holder.parse().unwrap_or(self.own), ..request });
+            if !request.outputs.is_empty() {
+                self.fetch(match parent {
+                    // Like the holder of a stored file, a parent that does not answer is passed over.
+                    Some(holder) => Request { holder, outputs: Vec::new(), ..request },
+                    None => Request { holder: holder.parse().unwrap_or(self.own), ..request },
+                });
             }
         }
         self.work += rows * JOIN;
@@ -170,6 +191,6 @@ impl Pricing<'_> {
         let request = self.requests.entry(more.holder).or_insert(first);
         request.work += more.work + more.rows_sent * MOVE / 2.0;
         request.rows_sent += more.rows_sent;
-        request.rows_held += more.rows_held;
+        request.outputs.extend(more.outputs);
     }
 }

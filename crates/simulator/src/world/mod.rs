@@ -12,6 +12,7 @@ use coordinator::{Account, Claimant, Coordinator, Write};
 use network::Network;
 use node::Node;
 use pivotwell_planner::{Capacity, Planner};
+use pivotwell_protocol::profile::DiscardReason;
 use pivotwell_protocol::{
     AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, Report, Rows, Term, WorkerId,
 };
@@ -410,7 +411,8 @@ impl World {
                 self.send(worker, order);
             }
             Action::Disconnect { worker } => self.hang_up(worker),
-            Action::Start { .. } | Action::Requeue { .. } => {}
+            Action::SendScan { .. } => unreachable!("`step_all` names the files"),
+            Action::Start { .. } | Action::Free(_) | Action::Requeue { .. } => {}
             Action::Retract { .. } => return Err("rows were taken back from a client".into()),
             Action::Locate { .. } => return Err("a file was sought that no task had missed".into()),
             Action::Save { query, save } => {
@@ -443,9 +445,17 @@ impl World {
                 self.coverage.note("a result slice was fetched, and then lost its right to commit");
             }
             Action::End { query, outcome, totals, planner, trace } => {
+                if planner.has_resumed_uncut_scan() {
+                    self.coverage.note("a pivot halted a scan with uncut positions");
+                }
                 let term = term(query);
                 if term.epoch == 0 {
-                    crate::checker::check_discards(&trace.breakdown(&planner), &totals)?;
+                    let breakdown = trace.breakdown(&planner);
+                    crate::checker::check_discards(&breakdown, &totals)?;
+                    let mut discards = breakdown.discards.iter();
+                    if discards.any(|it| it.reason == DiscardReason::DiskFull && it.outputs > 0) {
+                        self.coverage.note("a dropped output was computed again");
+                    }
                 }
                 coordinator.terms.remove(&query);
                 coordinator.unsaved_pivots.remove(&query);

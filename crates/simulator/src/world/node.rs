@@ -1,19 +1,29 @@
 //! A make-believe worker, its streams to the coordinators, and what faults do to them.
 
+mod reading;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    AttemptId, Blocks, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, LinkHealth,
-    Manifest, Order, Owners, QueryId, Report, Task, Term, Wear, WorkerId,
+    AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, LinkHealth, Manifest,
+    Moves, Operator, Order, Owners, QueryId, Report, Scratch, SqlState, Step, Task, Term, Wear,
+    WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
 
+<<<<<<< main
 use super::stalls::Sources;
 use super::{Happening, MEMORY, TICK, World};
+||||||| base
+use super::{Happening, MEMORY, World};
+=======
+use self::reading::Reading;
+use super::{Happening, MEMORY, World};
+>>>>>>> growth
 use crate::Random;
 use crate::execute::{Execution, Stored};
 use crate::faults::{Fault, Strike};
@@ -22,7 +32,6 @@ use crate::faults::{Fault, Strike};
 pub const READ_DEADLINE: Duration = Duration::from_secs(2);
 const LONGEST_RESTART: Duration = Duration::from_secs(25);
 const TIME_TO_FIND_A_DETOUR: Duration = Duration::from_millis(500);
-const TIME_OF_A_SLOW_REPLY: Duration = Duration::from_secs(1);
 const HEARTBEAT: Duration = Duration::from_millis(200);
 
 pub type OutputKey = (QueryId, AttemptId, ExchangeId);
@@ -44,10 +53,16 @@ pub struct Node {
     pub detours: Vec<usize>,
     /// The peers whose links it reports on, until they have healed.
     doubted: BTreeSet<usize>,
-    /// The slow holders that attempts wait for.
-    slow_sources: BTreeSet<(QueryId, AttemptId, usize)>,
+    /// The attempts that wait for a holder. They try again at each heartbeat.
+    stalled: Vec<Reading>,
+    moves: BTreeMap<QueryId, Moves>,
+    /// Until when each silent holder is waited for.
+    awaited: BTreeMap<usize, Duration>,
     slow_until: Duration,
     full_until: Duration,
+    short_of_disk_until: Duration,
+    /// The queries that its last heartbeat named as filling its disk, if it is yet to refuse a task.
+    filling_disk: Option<BTreeSet<QueryId>>,
     wear: Wear,
     pinned_by: BTreeSet<WorkerId>,
     /// The running attempts that were told to have the worker to themselves.
@@ -71,6 +86,23 @@ impl Node {
     fn stop_attempts(&mut self, query: QueryId) {
         let running = self.running.iter_mut().filter(|(key, _)| key.0 == query);
         running.for_each(|(_, running)| running.1 = Err(Failure::Cancelled));
+        self.stop_stalled(|task| task.query == query);
+    }
+
+    /// They are reported as cancelled at the next heartbeat.
+    fn stop_stalled(&mut self, chosen: impl Fn(&Task) -> bool) {
+        let stopped = self.stalled.iter_mut().filter(|it| chosen(&it.task));
+        stopped.for_each(|reading| reading.awaited = None);
+    }
+
+    fn report_scratch(&mut self, now: Duration) -> Scratch {
+        if now >= self.short_of_disk_until {
+            self.filling_disk = None;
+            return Scratch::default();
+        }
+        let used: BTreeMap<_, _> = self.outputs.keys().map(|key| (key.0, Bytes(1))).collect();
+        self.filling_disk.iter_mut().for_each(|it| *it = used.keys().copied().collect());
+        Scratch { size: Bytes(used.len() as u64), used }
     }
 
     fn is_open(&self, query: QueryId, on: WorkerId) -> bool {
@@ -155,6 +187,7 @@ impl World {
         let kept = |worker: &WorkerId| self.incarnations[worker.index()].1 != at;
         self.nodes[node].streams.retain(|worker, _| kept(worker));
         self.nodes[node].running.retain(|_, (worker, _)| kept(worker));
+        self.nodes[node].stalled.retain(|it| kept(&it.worker));
     }
 
     pub(super) fn stall_streams(&mut self, at: usize, until: Duration) {
@@ -200,6 +233,10 @@ impl World {
 
     pub(super) fn heartbeat(&mut self, worker: WorkerId) {
         let Some(node) = self.alive(worker) else { return };
+        let stalled = self.nodes[node].stalled.extract_if(.., |it| it.worker == worker);
+        for reading in stalled.collect::<Vec<_>>() {
+            self.resume(node, reading);
+        }
         let running = self.nodes[node].running.iter().filter(|(_, running)| running.0 == worker);
         let running = running.filter_map(|(&(query, attempt), (_, outcome))| {
             Some((query, attempt, outcome.as_ref().ok()?.0.counts.clone()))
@@ -215,13 +252,11 @@ impl World {
             self.nodes[node].doubted.retain(|&peer| !healed(peer));
         }
         let links = links.iter().map(|(to, health)| (to.to_string(), *health)).collect();
-        let Node { slow_sources, running: attempts, .. } = &mut self.nodes[node];
-        slow_sources.retain(|it| attempts.contains_key(&(it.0, it.1)));
-        let slow_sources: Vec<_> = slow_sources.iter().map(|it| (it.0, it.2.to_string())).collect();
-        if !slow_sources.is_empty() {
-            self.coverage.note("a reader waited for a slow holder");
-        }
-        let beat = Heartbeat { running, links, slow_sources, wear, pinned, ..Heartbeat::default() };
+        let stalled = self.nodes[node].stalled.iter().filter(|it| it.worker == worker);
+        let stalled_readers = stalled.filter_map(|it| it.stalled(self.now)).collect();
+        let beat =
+            Heartbeat { running, links, stalled_readers, wear, pinned, ..Heartbeat::default() };
+        let beat = Heartbeat { scratch: self.nodes[node].report_scratch(self.now), ..beat };
         let arrival = self.report(worker, Report::Heartbeat(beat)).unwrap_or_default();
         self.at(arrival.max(self.now + HEARTBEAT), Happening::Heartbeat { worker });
     }
@@ -232,14 +267,37 @@ impl World {
         let state = &mut self.nodes[node];
         match order {
             Order::Open { term, owners, .. } => self.open(node, worker, term, owners),
-            Order::Seal { query, manifest } if state.is_open(query, worker) => {
+            Order::Seal { query, manifest, route } if state.is_open(query, worker) => {
                 if manifest.only.is_some() {
                     self.coverage.note("a manifest came as an excerpt");
+                }
+                assert!(
+                    route.is_sorted_by(|a, b| a.place > b.place),
+                    "a route must lead up its tree"
+                );
+                assert!(route.first().is_none_or(|own| own.address == node.to_string()));
+                if route.len() > 1 {
+                    self.coverage.note("a worker had an ancestor on its route");
                 }
                 state.manifests.insert((query, manifest.exchange), manifest);
             }
             Order::Run(task) if state.is_open(task.query, worker) => {
-                self.start(node, worker, &task)
+                self.start(node, self.begin_reading(node, worker, task))
+            }
+            Order::Moved { query, moves } if state.is_open(query, worker) => {
+                self.coverage.note("an output moved");
+                if state.stalled.iter().any(|it| it.task.query == query) {
+                    self.coverage.note("an output moved while a reader waited");
+                }
+                moves
+                    .into_iter()
+                    .for_each(|moved| state.moves.entry(query).or_default().add(moved));
+            }
+            Order::Await(holders) => {
+                let until = self.now + 2 * READ_DEADLINE;
+                state.awaited.extend(
+                    holders.iter().filter_map(|it| Some((it.parse::<usize>().ok()?, until))),
+                );
             }
             Order::Run(Task { query, attempt, .. }) => {
                 self.report(
@@ -254,6 +312,7 @@ impl World {
             }
             Order::Cancel { query, attempt } if state.is_open(query, worker) => {
                 state.outputs.retain(|key, _| (key.0, key.1) != (query, attempt));
+                state.stop_stalled(|task| (task.query, task.attempt) == (query, attempt));
                 // A cancellation may come too late to stop the report of success.
                 match state.running.get_mut(&(query, attempt)) {
                     Some((_, outcome)) if stops => *outcome = Err(Failure::Cancelled),
@@ -309,6 +368,7 @@ impl World {
         }
         state.stop_attempts(query);
         state.manifests.retain(|key, _| key.0 != query);
+        state.moves.remove(&query);
         let held =
             state.outputs.keys().filter(|key| key.0 == query && key.1 < term.first_attempt());
         let attempts: Vec<_> = held.map(|key| key.1).collect();
@@ -318,14 +378,31 @@ impl World {
         self.report(worker, Report::Holding { term, attempts });
     }
 
-    fn start(&mut self, node: usize, worker: WorkerId, task: &Task) {
+    fn resume(&mut self, node: usize, mut reading: Reading) {
+        if reading.awaited.take().is_some() {
+            return self.start(node, reading);
+        }
+        let (Task { query, attempt, .. }, outcome) = (reading.task, Err(Failure::Cancelled));
+        self.report(
+            reading.worker,
+            Report::Ended { query, attempt, outcome, usage: Box::default() },
+        );
+    }
+
+    fn start(&mut self, node: usize, mut reading: Reading) {
+        let (worker, task) = (reading.worker, &reading.task.clone());
         let mut took = Duration::from_millis(self.random.random_range(1..=self.longest_task));
         let mut random = Random::seed_from_u64(self.random.random());
         let refused = task
             .fragment
             .joins()
             .find(|join| join.build.broadcast.is_some() && self.now < self.nodes[node].full_until);
+<<<<<<< main
         let mut sources = Sources::new();
+||||||| base
+        let mut holders = BTreeSet::new();
+=======
+>>>>>>> growth
         let mut outcome = match refused {
             Some(join) => Err(Failure::Refused {
                 join: join.id,
@@ -333,9 +410,17 @@ impl World {
                 available: Bytes(0),
             }),
             None => {
+<<<<<<< main
                 let fetch = &mut |blocks: &Blocks| {
                     self.fetch_blocks(node, task.query, blocks, &mut sources)
                 };
+||||||| base
+                let fetch = &mut |blocks: &Blocks| {
+                    self.fetch_blocks(node, task.query, blocks, &mut holders)
+                };
+=======
+                let fetch = &mut |blocks: &_| self.fetch_blocks(node, &mut reading, blocks);
+>>>>>>> growth
                 Execution {
                     case: &self.witnesses[task.query.index()].case,
                     task,
@@ -345,9 +430,17 @@ impl World {
                 .run()
             }
         };
+        if let Some((_, answers)) = reading.awaited {
+            self.coverage.note(match answers {
+                true => "a reader waited for a slow holder",
+                false => "a reader waited for a silent holder",
+            });
+            return self.nodes[node].stalled.push(reading);
+        }
         if let Ok((finished, _)) = &outcome {
             self.witnesses[task.query.index()].note_work(task, &finished.counts);
         }
+<<<<<<< main
         let holders =
             sources.iter().map(|it| it.0).filter(|&it| it != node && !self.is_stalled(it));
         let (whole, broken): (BTreeSet<usize>, _) =
@@ -361,6 +454,19 @@ impl World {
                 self.nodes[node].slow_sources.insert((task.query, task.attempt, holder));
             }
         }
+||||||| base
+        let (whole, broken): (BTreeSet<usize>, _) =
+            holders.iter().partition(|&&it| self.calls(Some(node), it));
+        for holder in whole {
+            if self.now < self.nodes[holder].slow_until {
+                took += TIME_OF_A_SLOW_REPLY;
+                self.nodes[node].slow_sources.insert((task.query, task.attempt, holder));
+            }
+        }
+=======
+        let mut broken = reading.called;
+        broken.retain(|&holder| !self.calls(Some(node), holder));
+>>>>>>> growth
         if !broken.is_subset(&self.nodes[node].doubted) {
             took += TIME_TO_FIND_A_DETOUR;
         }
@@ -376,12 +482,35 @@ impl World {
                 took += READ_DEADLINE;
                 self.coverage.note("an output could not be read");
             }
+            Err(Failure::Scattered { .. }) => {
+                self.coverage.note("a task's keys were too scattered")
+            }
+            Err(Failure::NeedsFiles(_)) => self.coverage.note("a lookup asked for files"),
+            Err(Failure::TooLarge) => self.coverage.note("a lookup turned out large"),
+            Ok(_) if task.fragment.lookup().is_some_and(|it| it.limits.is_none()) => {
+                self.coverage.note("a lookup's page was computed again")
+            }
+            Ok(_) if task.fragment.lookup().is_some_and(|it| it.parts.len() > 2) => {
+                self.coverage.note("a lookup of three tables ran as one task")
+            }
             Err(_) => self.coverage.note("a broadcast was refused"),
             Ok(_) if task.stage.0 > u32::MAX / 2 => {
                 self.coverage.note("an unrepeatable output was copied")
             }
             Ok(_) if task.stage.0 > u32::MAX / 4 => self.coverage.note("a relay ran"),
+            Ok(_) if !task.own_keys.is_empty() => self.coverage.note("a task had keys of its own"),
+            Ok(_)
+                if task.fragment.steps.iter().any(
+                    |step| matches!(step, Step::Apply(Operator::Divert(it)) if it.field.is_none()),
+                ) =>
+            {
+                self.coverage.note("a task diverted all rows after a pivot")
+            }
             Ok(_) => {}
+        }
+        if self.nodes[node].filling_disk.take_if(|queries| queries.len() > 1).is_some() {
+            self.coverage.note("a disk was full");
+            outcome = Err(Failure::Query(Error::new(SqlState::DISK_FULL, "no room")));
         }
         if outcome.is_ok() && self.poison.is_some_and(|poison| poison.is_in(task)) {
             outcome = Err(Failure::Fatal(Error::internal("poison")));
@@ -461,6 +590,7 @@ impl World {
         self.strike(node, Strike { fault: Fault::Crash { noticed: true }, duration: HEARTBEAT });
     }
 
+<<<<<<< main
     fn fetch_blocks(
         &self,
         reader: usize,
@@ -483,6 +613,27 @@ impl World {
         .collect()
     }
 
+||||||| base
+    fn fetch_blocks(
+        &self,
+        reader: usize,
+        query: QueryId,
+        blocks: &Blocks,
+        called: &mut BTreeSet<usize>,
+    ) -> Result<Vec<Rc<Stored>>, Failure> {
+        let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
+        let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
+        let held = outputs.iter().filter(|output| output.rows.0 > 0);
+        held.map(|output| {
+            let holder = &manifest.holders[output.holder as usize];
+            called.extend(holder.parse().ok().filter(|&it: &usize| it != reader));
+            self.fetch(Some(reader), holder, (query, output.attempt, blocks.exchange))
+        })
+        .collect()
+    }
+
+=======
+>>>>>>> growth
     /// Reads an output, for a worker or else for the coordinator.
     pub(super) fn fetch(
         &self,
@@ -533,6 +684,9 @@ impl World {
             Fault::Corrupt => state.outputs.retain(|_, _| self.random.random()),
             Fault::Slow => state.slow_until = until,
             Fault::Full => state.full_until = until,
+            Fault::ShortOfDisk => {
+                (state.short_of_disk_until, state.filling_disk) = (until, Some(BTreeSet::new()));
+            }
             Fault::Drain if state.draining.is_some() => {}
             Fault::Drain => {
                 state.draining = Some(worker);

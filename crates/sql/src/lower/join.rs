@@ -9,10 +9,11 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, Join, JoinType as Logical, Operator, binary_expr, ident,
 };
 use itertools::Itertools;
+use pivotwell_executor::compile::searchable;
 use pivotwell_planner::query::{Equality, JoinType, Relation};
 use pivotwell_protocol::{ColumnId, Value};
 
-use super::definitions::columns_of;
+use super::definitions::{Definitions, columns_of};
 use super::{Lowering, Node, project, resolve};
 use crate::selectivity::Profile;
 
@@ -37,6 +38,15 @@ impl Lowering {
                 Some(key) => keys.push(key),
                 None => residual.push(self.definitions.predicate(conjunct)?),
             }
+        }
+        let Definitions { program, exprs, .. } = &mut self.definitions;
+        for id in &residual {
+            let read = exprs[id.index()].columns.iter();
+            let (of_left, of_right): (Vec<_>, Vec<_>) =
+                read.partition(|id| left.columns.contains(id));
+            let (probe, build) = (program.schema(&of_left)?, program.schema(&of_right)?);
+            exprs[id.index()].is_searchable =
+                searchable(&[program.expr(*id)?], &probe, &build)?.is_some();
         }
         for key in keys.iter().filter(|key| !key.null_safe) {
             if matches!(kind, JoinType::Inner | JoinType::Semi) {

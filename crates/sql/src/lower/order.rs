@@ -3,7 +3,7 @@
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{Expr, FetchType, Limit, SkipType, Sort};
 use pivotwell_executor::program::Table;
-use pivotwell_planner::query::Relation;
+use pivotwell_planner::query::{Relation, TableSnapshot};
 use pivotwell_protocol::{Bytes, Rows, SortKey};
 
 use super::{Lowering, Node};
@@ -48,7 +48,7 @@ impl Lowering {
             let listing = &mut self.definitions.tables[table.index()];
             listing.catalog_rows = listing.catalog_rows.min(Rows(rows));
             let size = Bytes(listing.catalog_rows.0.saturating_mul(size_of::<i64>() as u64));
-            listing.files[0].row_groups = vec![(listing.catalog_rows, size)];
+            listing.files = TableSnapshot::of_computed(listing.catalog_rows, size);
         }
         Ok(())
     }

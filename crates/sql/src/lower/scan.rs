@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::new_null_array;
+use arrow::array::{RecordBatch, new_null_array};
 use arrow::datatypes::Schema;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -16,8 +16,16 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
 use itertools::Itertools;
 use pivotwell_formats::scan::Rules;
+<<<<<<< main
 use pivotwell_planner::query::{self, ListedFile, Relation};
 use pivotwell_protocol::{Bytes, Rows, SortKey, TableId};
+||||||| base
+use pivotwell_planner::query::{self, ListedFile, Relation};
+use pivotwell_protocol::{Bytes, Rows, TableId};
+=======
+use pivotwell_planner::query::{self, Relation, TableSnapshot};
+use pivotwell_protocol::{Bytes, ColumnId, ROW_POSITION, Rows, TableId};
+>>>>>>> growth
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::zones;
 use pivotwell_visit::TreeNode;
@@ -25,7 +33,7 @@ use pivotwell_visit::TreeNode;
 use super::snapshot::Snapshot;
 use super::{Lowering, Node, address, resolve};
 use crate::selectivity::Profile;
-use crate::tables::{PinnedTable, Pruned, Selection, rows_in};
+use crate::tables::{PinnedTable, Pruned, Selection};
 use pivotwell_executor::program::{self, Table};
 
 const ROWS_FOR_WIDTHS: u64 = 64;
@@ -105,14 +113,15 @@ impl Lowering {
         let selection = self.listings.get(&address(scan)).cloned();
         let selection =
             selection.ok_or_else(|| internal_datafusion_err!("a scan was not listed"))?;
-        for &(position, column) in &fields {
+        let position_field = fields.last_mut().filter(|it| pinned.position_column() == Some(it.0));
+        let reads_positions = position_field.map(|field| field.0 = ROW_POSITION).is_some();
+        for &(position, column) in fields.iter().filter(|it| it.0 != ROW_POSITION) {
             let field = schema.field(position);
-            let mut constants = selection.files.iter().flat_map(|it| it.file.constants.iter());
             let is_as_written =
                 !Rules::of(pinned.table().definition.schema.field(position)).changes_values();
             if pinned.binds_by_name()
                 && is_as_written
-                && !constants.any(|(name, _)| name == field.name())
+                && !selection.constant_columns.contains(field.name())
             {
                 self.definitions.set_zone(column, zones::key(field.name(), field.data_type()));
             }
@@ -134,7 +143,14 @@ impl Lowering {
             selectivity *= self.definitions.exprs[filter.index()].selectivity;
             filters.insert(0, filter);
         }
+<<<<<<< main
         self.audit(scan, pinned, &fields)?;
+||||||| base
+=======
+        // Late columns would need a second field of positions, and a scan has at most one.
+        self.scans
+            .extend(fields.first().filter(|_| !reads_positions).map(|field| (table, field.1)));
+>>>>>>> growth
         Ok(Node {
             relation: Relation::Scan { table, fields, filters, selectivity },
             columns: projected.iter().map(|position| ids[position]).collect(),
@@ -146,7 +162,7 @@ impl Lowering {
     fn pinned_table(
         &mut self,
         pinned: &PinnedTable,
-        Selection { files, pruned }: Selection,
+        Selection { files, rows, pruned, .. }: Selection,
         share: f64,
     ) -> Result<TableId> {
         let (name, whole) = (pinned.name().to_owned(), pruned == Pruned::No);
@@ -162,13 +178,13 @@ impl Lowering {
             } else {
                 Rows((catalog_rows.0 as f64 * share).ceil() as u64)
             },
-            files: files.to_vec(),
+            files,
         };
         let table = pinned.for_program().map_err(pivotwell_dialect::raise)?;
         let id = self.definitions.table(table, listing)?;
         if whole {
             self.pinned_tables.insert(name, id);
-            self.counted.push((pinned.table().clone(), rows_in(&files)));
+            self.counted.push((pinned.table().clone(), rows));
         }
         Ok(id)
     }
@@ -186,13 +202,7 @@ impl Lowering {
     }
 
     pub(super) fn values(&mut self, values: &Values) -> Result<Node> {
-        let fields = values.schema.fields();
-        let arrays = fields.iter().enumerate().map(|(position, field)| {
-            let cells = values.values.iter().map(|row| constant(&row[position]));
-            let cells = cells.map(|cell| cell?.cast_to(field.data_type()));
-            cells.process_results(|cells| ScalarValue::iter_to_array(cells))?
-        });
-        let batch = batch(&values.schema, arrays.try_collect()?, values.values.len())?;
+        let batch = batch(&values.schema, columns_of(values)?, values.values.len())?;
         self.inline("VALUES", batch, &values.schema)
     }
 
@@ -243,6 +253,7 @@ impl Lowering {
             self.definitions.catalog_rows.tables.push((batch.clone(), columns.clone()));
         }
         let size = Bytes((rows as f64 * row_width) as u64);
+<<<<<<< main
         let file = ListedFile {
             file: Arc::default(),
             row_groups: vec![(Rows(rows), size)],
@@ -256,6 +267,18 @@ impl Lowering {
         };
         let (name, files) = (name.to_owned(), vec![file]);
         let listing = query::Table { name, catalog_rows: Rows(rows), files, sorted_by };
+||||||| base
+        let file = ListedFile {
+            file: Arc::default(),
+            row_groups: vec![(Rows(rows), size)],
+            zones: Arc::default(),
+        };
+        let listing =
+            query::Table { name: name.to_owned(), catalog_rows: Rows(rows), files: vec![file] };
+=======
+        let files = TableSnapshot::of_computed(Rows(rows), size);
+        let listing = query::Table { name: name.to_owned(), catalog_rows: Rows(rows), files };
+>>>>>>> growth
         let table = self.definitions.table(table, listing)?;
         let fields = columns.iter().copied().enumerate().collect();
         let relation = Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 };
@@ -266,6 +289,40 @@ impl Lowering {
 /// The positions in the table of the fields that a scan yields.
 pub(super) fn projected(scan: &TableScan) -> Vec<usize> {
     scan.projection.clone().unwrap_or_else(|| (0..scan.projected_schema.fields().len()).collect())
+}
+
+fn columns_of(values: &Values) -> Result<Vec<arrow::array::ArrayRef>> {
+    let columns = values.schema.fields().iter().enumerate().map(|(position, field)| {
+        let cells = values.values.iter().map(|row| constant(&row[position]));
+        let cells = cells.map(|cell| cell?.cast_to(field.data_type()));
+        cells.process_results(|cells| ScalarValue::iter_to_array(cells))?
+    });
+    columns.collect()
+}
+
+/// Computes an optimized plan of `VALUES`, or of one row, and projections. It fails for any other.
+pub(crate) fn constant_rows(plan: &LogicalPlan) -> Result<RecordBatch> {
+    let (columns, rows) = match plan {
+        LogicalPlan::Values(values) => (columns_of(values)?, values.values.len()),
+        LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: true, .. }) => (Vec::new(), 1),
+        LogicalPlan::Projection(select) => {
+            let (input, schema) = (constant_rows(&select.input)?, select.input.schema());
+            let columns = select.expr.iter().map(|expr| {
+                let expr =
+                    resolve(expr, |column| Ok(ColumnId(schema.index_of_column(column)? as u32)))?;
+                program::bind(&expr, input.schema_ref())?
+                    .evaluate(&input)?
+                    .into_array(input.num_rows())
+            });
+            (columns.try_collect()?, input.num_rows())
+        }
+        _ => return not_impl_err!("the rows are not constant"),
+    };
+    let fields = (0..).zip(plan.schema().fields());
+    let fields = fields.map(|(at, it)| {
+        arrow::datatypes::Field::new(ColumnId(at).to_string(), it.data_type().clone(), true)
+    });
+    Ok(batch_of(Arc::new(Schema::new(fields.collect_vec())), columns, rows)?)
 }
 
 /// The value of a cell of `VALUES`.

@@ -145,7 +145,7 @@ async fn a_series_is_counted_and_not_read() {
         ("generate_series(10, 1, -4)", 3, 2),
     ] {
         let query = lowered(&format!("SELECT * FROM {call}")).await;
-        assert_eq!(query.query.tables[0].files[0].row_groups[0].0, Rows(rows));
+        assert_eq!(query.query.tables[0].files.files().summary().rows, Rows(rows));
         let batch = query.program.table(TableId(0)).unwrap().rows(rows - 1..rows).unwrap();
         assert_eq!(batch.column(0).as_primitive::<Int64Type>().value(0), last);
     }

@@ -36,12 +36,12 @@ pub(crate) async fn analyze<Answer>(
 where
     Answer: Future<Output = Result<Vec<RecordBatch>>>,
 {
-    let (name, schema) = (quote_identifier(&table.definition.name), &table.definition.schema);
+    let (name, schema) = (table.definition.sql_name(), &table.definition.schema);
     let (mut rows, mut columns) = (Rows(0), Vec::new());
     for fields in schema.fields().chunks(COLUMNS_A_QUERY) {
         let list = fields.iter().flat_map(|field| aggregates(field)).enumerate();
         let list = list.map(|(at, aggregate)| format!("{aggregate} AS a{at}")).join(", ");
-        let answer = run(format!("SELECT count(*), {list} FROM public.{name}")).await?;
+        let answer = run(format!("SELECT count(*), {list} FROM {name}")).await?;
         let mut answer = Row::of(&answer).map_err(Error::internal)?;
         rows = Rows(answer.number().map_err(Error::internal)? as u64);
         for field in fields {
@@ -129,9 +129,7 @@ fn sample_query(name: &str, rows: Rows, wanted: usize) -> String {
     let expected = wanted as f64 + 4.0 * (wanted as f64).sqrt();
     let share = (expected / rows.0.max(1) as f64).min(1.0);
     let limit = 2 * expected as u64 + 32;
-    format!(
-        "SELECT * FROM public.{name} WHERE random() < CAST('{share:e}' AS DOUBLE) LIMIT {limit}"
-    )
+    format!("SELECT * FROM {name} WHERE random() < CAST('{share:e}' AS DOUBLE) LIMIT {limit}")
 }
 
 /// Up to `wanted` of the rows, in random order, in buffers that hold nothing else.

@@ -90,6 +90,12 @@ impl ProfilePart {
                 .count("bytes_received", |(_, it)| it.bytes_received.0)
                 .count("peers", |(_, it)| it.peers)
                 .count("detours", |(_, it)| it.detours)
+                .count("file_bytes_sent", |(_, it)| it.files.sent.0)
+                .count("file_bytes_received", |(_, it)| it.files.received.0)
+                .count("file_reads_served", |(_, it)| it.files.reads_served)
+                .count("file_reads_made", |(_, it)| it.files.reads_made)
+                .count("file_peers", |(_, it)| it.files.peers)
+                .real("file_wait_seconds", |(_, it)| it.files.wait.as_secs_f64())
                 .finish(),
             Self::Discards => of_queries(&flatten(profiles, |it| &it.discards))
                 .text("reason", |(_, it)| Some(it.reason.to_string()))

@@ -100,6 +100,8 @@ pub fn workers(rows: &[WorkerRow], shows_stored: bool) -> Result<RecordBatch> {
         .count("stored_bytes", |it| shows_stored.then_some(it.stored_bytes.0))
         .text("zone", |it| it.zone.clone())
         .count("broken_links", |it| u64::from(it.broken_links))
+        .time("state_since", |it| it.state_since)
+        .text("trouble", |it| it.state.trouble())
         .finish()
 }
 
@@ -109,13 +111,7 @@ pub fn users(rows: &[&User]) -> Result<RecordBatch> {
         .flag("is_admin", |it| it.admin)
         .flag("reads_all_tables", |it| it.reads_all)
         .flag("has_password", |it| it.verifier.is_some())
-        .finish()
-}
-
-pub fn grants(rows: &[(&str, &str)]) -> Result<RecordBatch> {
-    Columns::of(rows)
-        .text("table_name", |it| Some(it.0))
-        .text("user_name", |it| Some(it.1))
+        .flag("can_log_in", |it| it.can_log_in && it.verifier.is_some())
         .finish()
 }
 
@@ -130,7 +126,7 @@ pub fn user_settings(rows: &[(Option<&str>, &str, &str)]) -> Result<RecordBatch>
 /// Each table comes with the counts of its files.
 pub fn tables(rows: &[(Arc<Table>, Option<FileCounts>)]) -> Result<RecordBatch> {
     Columns::of(rows)
-        .text("name", |(it, _)| Some(&it.definition.name))
+        .text("name", |(it, _)| Some(it.definition.full_name().name))
         .text("kind", |(it, _)| Some(if it.definition.is_stored() { "stored" } else { "external" }))
         .count("row_count", |(it, _)| it.statistics.rows.0)
         .count("size_bytes", |(it, _)| it.statistics.bytes.0)
@@ -140,6 +136,8 @@ pub fn tables(rows: &[(Arc<Table>, Option<FileCounts>)]) -> Result<RecordBatch> 
         .text("location", |(it, _)| Some(&it.definition.location).filter(|it| !it.is_empty()))
         .count("copies", |(_, counts)| counts.and_then(|it| it.copies))
         .count("file_bytes", |(_, counts)| counts.and_then(|it| Some(it.bytes?.0)))
+        .text("schema_name", |(it, _)| Some(it.definition.full_name().schema))
+        .count("unsorted_rows", |(_, counts)| counts.and_then(|it| Some(it.unsorted_rows?.0)))
         .finish()
 }
 
@@ -147,7 +145,7 @@ pub fn table_statistics(rows: &[(Arc<Table>, Health)]) -> Result<RecordBatch> {
     let factors = rows.iter().map(|(table, it)| it.count.map(|count| count.error_factor(table)));
     let heals = rows.iter().map(|(_, it)| it.auto_analyze);
     Columns::of(rows)
-        .text("name", |(table, _)| Some(&table.definition.name))
+        .text("name", |(table, _)| Some(table.definition.full_name().name))
         .count("catalog_rows", |(table, _)| table.statistics.rows.0)
         .count("counted_rows", |(_, it)| it.count.map(|count| count.rows.0))
         .with("error_factor", Arc::new(factors.collect::<Float64Array>()))
@@ -155,6 +153,7 @@ pub fn table_statistics(rows: &[(Arc<Table>, Health)]) -> Result<RecordBatch> {
         .count("query_id", |(_, it)| it.count.map(|count| count.query.0))
         .time("analyzed_at", |(table, _)| table.analyzed_at)
         .with("auto_analyze", Arc::new(heals.collect::<BooleanArray>()))
+        .text("schema_name", |(table, _)| Some(table.definition.full_name().schema))
         .finish()
 }
 
@@ -189,12 +188,12 @@ impl<'a, Row> Columns<'a, Row> {
         self.with(name, Arc::new(values))
     }
 
-    fn flag(self, name: &'static str, get: impl Fn(&Row) -> bool) -> Self {
+    pub fn flag(self, name: &'static str, get: impl Fn(&Row) -> bool) -> Self {
         let values: BooleanArray = self.rows.iter().map(get).collect();
         self.with(name, Arc::new(values))
     }
 
-    fn time<T>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self
+    pub fn time<T>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self
     where
         T: Into<Option<DateTime<Utc>>>,
     {

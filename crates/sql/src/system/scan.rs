@@ -23,9 +23,9 @@ use super::{ProfilePart, SYSTEM, SystemTable, filter};
 use crate::tables::Tables;
 use crate::tables::remote::RemoteTables;
 
-/// The tables that come in pages, in the order of their first column, `query_id`. So do those of
+/// The tables that come in pages, in the order of their first column, an id. So do those of
 /// the profiles.
-const HISTORY: [&str; 2] = ["queries", "adaptations"];
+const HISTORY: [&str; 3] = ["queries", "adaptations", "audit"];
 
 #[derive(Clone, derive_more::Debug)]
 pub(super) struct Provider {

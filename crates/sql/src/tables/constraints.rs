@@ -1,21 +1,38 @@
 //! Keys and lengths of a stored table: how `CREATE TABLE` gives them, and how a write keeps them.
 //!
 //! A write checks its keys against each other and against the rows that it has pinned. It commits only
+<<<<<<< main
 //! if no other has added rows since, and otherwise checks its keys against those.
+||||||| base
+//! if no other has added rows since, and otherwise runs again.
+=======
+//! if no rows that others have added since can have its keys, and otherwise runs again.
+>>>>>>> growth
 
-use datafusion::common::{Column, JoinType, Result as PlanResult};
+use datafusion::common::{JoinType, Result as PlanResult};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit, when};
 use datafusion::sql::sqlparser::ast::{
     self, ColumnOption, ConstraintCharacteristics, CreateTable, IndexColumn, NullsDistinctOption,
     TableConstraint,
 };
 use itertools::Itertools;
+use pivotwell_dialect::algebra::{columns, filter, join, project};
 use pivotwell_dialect::{CHECK_UNIQUE, folded};
 use pivotwell_protocol::{Error, Result, SqlState};
 
+<<<<<<< main
 pub fn of(create: &CreateTable) -> Result<Keys> {
+||||||| base
+/// The keys, and the positions of the primary key's columns.
+pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
+=======
+const LAST_EXISTING: &str = "last existing";
+
+/// The keys, and the positions of the primary key's columns.
+pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
+>>>>>>> growth
     let position = |key: &IndexColumn| {
         let ast::Expr::Identifier(name) = &key.column.expr else {
             return Err(Error::unsupported("an expression in a key"));
@@ -109,35 +126,84 @@ fn check_foreign(key: &ast::ForeignKeyConstraint) -> Result<()> {
     }
 }
 
-/// To defer a check would change nothing, since no later statement can remove a row.
+/// A key that is declared deferrable is checked at the end of each statement, like any other.
 fn is_enforced(characteristics: &Option<ConstraintCharacteristics>) -> bool {
     characteristics.is_none_or(|it| it.enforced != Some(false))
 }
 
-/// `rows`, which fail if a value of `key` is twice among them, or is also among the `existing` rows.
-/// Both have the table's columns, and `names` are those of the key's.
+/// The values of one key in the rows of a write.
+pub struct KeyCheck {
+    pub parts: Vec<Expr>,
+    /// Of the key's columns, for the error.
+    pub names: String,
+    /// Whether a row is stored, if not all are.
+    pub is_stored: Option<Expr>,
+    /// Whether a row's key is new, if some keep the one that they had.
+    pub is_new: Option<Expr>,
+}
+
+/// `rows`, with a column under this `name` that counts the values of `counted` among the rows with equal `parts`.
+pub fn with_count(
+    rows: LogicalPlan,
+    counted: Expr,
+    parts: Vec<Expr>,
+    name: &str,
+) -> PlanResult<LogicalPlan> {
+    let mut count = WindowFunction::new(count_udaf(), vec![counted]);
+    count.params.partition_by = parts;
+    LogicalPlanBuilder::from(rows).window([Expr::from(count).alias(name)])?.build()
+}
+
+/// `value` where the `condition` holds, if there is one, and NULL elsewhere.
+pub fn only_if(condition: Option<&Expr>, value: Expr) -> PlanResult<Expr> {
+    condition.cloned().map_or(Ok(value.clone()), |condition| when(condition, value).end())
+}
+
+/// Joins `rows` to the `existing` row whose `key` equals their `parts`, if there is one. Also returns the test
+/// for that. The last column of `existing` is kept, as [`LAST_EXISTING`].
+pub fn join_existing(
+    rows: LogicalPlan,
+    parts: impl IntoIterator<Item = Expr>,
+    existing: &LogicalPlan,
+    key: &[usize],
+) -> PlanResult<(LogicalPlan, Expr)> {
+    let (name, all) = (|part: usize| format!("existing {part}"), columns(existing.schema()));
+    let named = key.iter().enumerate().map(|(part, &at)| all[at].clone().alias(name(part)));
+    let last = all.last().map(|it| it.clone().alias(LAST_EXISTING));
+    let existing = project(existing.clone(), named.chain(last).collect())?;
+    let equal = parts.into_iter().enumerate().map(|(part, new)| new.eq(ident(name(part))));
+    Ok((join(rows, JoinType::Left, existing, equal.collect())?, ident(name(0)).is_not_null()))
+}
+
+/// `rows`, which fail if a new value of `key` is twice among them, or is also among the `existing` rows.
+///
+/// `vacated` has the positions of the existing rows that give up their key. If it is given, the last column
+/// of `existing` has their positions.
 pub fn unique(
     rows: LogicalPlan,
-    existing: Option<&LogicalPlan>,
-    key: &[usize],
-    names: String,
+    KeyCheck { parts, names, is_stored, is_new }: KeyCheck,
+    (existing, key): (Option<&LogicalPlan>, &[usize]),
+    vacated: Option<LogicalPlan>,
 ) -> PlanResult<LogicalPlan> {
     const COPIES: &str = "copies of the key";
-    let all = rows.schema().columns();
-    let parts = key.iter().map(|&at| Expr::Column(all[at].clone())).collect_vec();
-    let mut copies = WindowFunction::new(count_udaf(), vec![lit(1_i64)]);
-    copies.params.partition_by = parts.clone();
-    let mut plan = LogicalPlanBuilder::from(rows).window([Expr::from(copies).alias(COPIES)])?;
+    let all = columns(rows.schema());
+    let mut plan =
+        with_count(rows, only_if(is_stored.as_ref(), lit(1_i64))?, parts.clone(), COPIES)?;
     let mut is_repeated = ident(COPIES).gt(lit(1_i64));
     if let Some(existing) = existing {
-        let name = |part: usize| format!("existing {part}");
-        let columns = key.iter().map(|&at| Column::from(existing.schema().qualified_field(at)));
-        let named = columns.enumerate().map(|(part, it)| Expr::Column(it).alias(name(part)));
-        let existing = LogicalPlanBuilder::from(existing.clone()).project(named)?.build()?;
-        let equal = parts.iter().enumerate().map(|(part, new)| new.clone().eq(ident(name(part))));
-        plan = plan.join_on(existing, JoinType::Left, equal)?;
-        is_repeated = is_repeated.or(ident(name(0)).is_not_null());
+        let new: Vec<_> =
+            parts.iter().map(|it| only_if(is_new.as_ref(), it.clone())).try_collect()?;
+        let mut is_taken;
+        (plan, is_taken) = join_existing(plan, new, existing, key)?;
+        if let Some(vacated) = vacated {
+            let position = columns(vacated.schema()).remove(0);
+            let is_same = ident(LAST_EXISTING).eq(position.clone());
+            plan = join(plan, JoinType::Left, vacated, vec![is_same])?;
+            is_taken = is_taken.and(position.is_null());
+        }
+        is_repeated = is_repeated.or(is_taken);
     }
+    let is_repeated = is_new.into_iter().fold(is_repeated, Expr::and);
     let check = CHECK_UNIQUE.call([vec![is_repeated, lit(names)], parts].concat());
-    plan.filter(check)?.project(all.into_iter().map(Expr::Column))?.build()
+    project(filter(plan, vec![check]), all)
 }

@@ -9,14 +9,22 @@ use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuil
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, SqlOption,
 };
-use pivotwell_catalog::{ColumnRule, Constraints, Layout, Rounding, TableDefinition};
+use pivotwell_catalog::{
+    ColumnRule, Constraints, Layout, QualifiedName, Rounding, TableDefinition,
+};
 use pivotwell_dialect::{
     BaseType, Modifier, SqlType, declared_types, folded, has_dimensions, with_dimensions,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+<<<<<<< main
 use super::constraints::Keys;
 use super::ddl::{count, parse_name};
+||||||| base
+use super::ddl::{count, parse_name};
+=======
+use super::ddl::count;
+>>>>>>> growth
 use super::defaults::Written;
 use super::schema::column_type;
 use pivotwell_dialect::{holds_plain_numeric, plain_numeric};
@@ -50,7 +58,12 @@ pub enum Source {
 
 impl Creation {
     /// `text` is that of the statement, and `origin` says where and when it was written.
-    pub fn of(mut create: CreateTable, text: &str, origin: &str) -> Result<(Self, Source)> {
+    pub fn of(
+        mut create: CreateTable,
+        name: &QualifiedName,
+        text: &str,
+        origin: &str,
+    ) -> Result<(Self, Source)> {
         check_clauses(&create)?;
         let Keys { unique, primary: primary_key } = super::constraints::of(&create)?;
         let (keys, key_names): (Vec<_>, _) = unique.into_iter().unzip();
@@ -61,7 +74,7 @@ impl Creation {
             Ok((name, rule))
         });
         let creation = Self {
-            name: parse_name(&create.name)?,
+            name: name.to_string(),
             if_not_exists: create.if_not_exists,
             replace: create.or_replace,
             copies: copies(&create.table_options)?,
@@ -139,7 +152,8 @@ impl Creation {
         // Unless it is told to, a replacement never has fewer copies than the table before it.
         let before = replaced.map_or(0, |it| it.copies);
         let copies = self.copies.unwrap_or(before.max(DEFAULT_COPIES));
-        Ok((definition, Layout { copies, rules, constraints }))
+        let fields = pivotwell_catalog::Fields::numbered(rules.len());
+        Ok((definition, Layout { copies, rules, constraints, fields, ..Layout::default() }))
     }
 }
 
@@ -189,14 +203,16 @@ fn at_full_precision(data_type: &DataType) -> DataType {
 
 /// Refuses all that other systems allow here, rather than ignore it.
 fn check_clauses(create: &CreateTable) -> Result<()> {
-    if create.temporary {
-        return Err(Error::unsupported("a TEMPORARY table"));
-    }
     if create.or_replace && create.if_not_exists {
         return Err(Error::unsupported("OR REPLACE together with IF NOT EXISTS"));
     }
     let understood = CreateTableBuilder::new(create.name.clone())
         .or_replace(create.or_replace)
+        .temporary(create.temporary)
+        .global(create.global.filter(|_| create.temporary))
+        .on_commit(
+            create.on_commit.filter(|it| create.temporary && *it == ast::OnCommit::PreserveRows),
+        )
         .if_not_exists(create.if_not_exists)
         .columns(create.columns.clone())
         .constraints(create.constraints.clone())

@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, Table, TableDefinition};
 use pivotwell_formats::csv::{
-    Candidates, OtherDelimiters, Records, for_each_field, is_blank, names_in, places_in,
+    Candidates, OtherDelimiters, Records, for_each_field, is_blank, is_plain, names_in, places_in,
 };
 use pivotwell_formats::scan::Rules;
 use pivotwell_formats::storage::to_error;
@@ -46,7 +46,7 @@ const SAMPLE_BYTES: u64 = 512 << 10;
 /// The headers of so many files tell the columns, and so many of their bytes in all the types.
 const MOST_SURVEYED_FILES: usize = 64;
 const SURVEYED_BYTES: u64 = 64 << 20;
-const COMPRESSED: [&str; 9] = ["gz", "zst", "bz2", "xz", "zip", "lz4", "snappy", "deflate", "br"];
+const COMPRESSED: [&str; 8] = ["zst", "bz2", "xz", "zip", "lz4", "snappy", "deflate", "br"];
 
 /// Gives a new table its columns, unless the statement has, and their names in the files.
 pub async fn define(
@@ -109,9 +109,11 @@ pub async fn list(
         growth::look_for_columns(pinned, csv, &files, lister).await?;
     }
     let sample = Sample::of(&files, csv, &lister.places).await?;
-    let (large, small): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.size.0 > PART_BYTES);
-    let mut listed: Vec<_> =
-        small.into_iter().map(|it| listed(sample.rows_in(it.size), it)).collect();
+    let (large, small): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|it| it.size.0 > PART_BYTES && is_plain(csv, it));
+    // Each slice of a file that is not plain would unpack it from its start. One row cannot be sliced.
+    let rows = |it: &File| if it.size.0 > PART_BYTES { Rows(1) } else { sample.rows_in(it.size) };
+    let mut listed: Vec<_> = small.into_iter().map(|it| listed(rows(&it), it)).collect();
     let cutting =
         large.into_iter().map(|file| apart(cut(file, csv.clone(), lister.places.clone())));
     let cutting = futures::stream::iter(cutting.collect_vec()).buffered(FILES_AT_ONCE);
@@ -140,8 +142,8 @@ async fn find(
         COMPRESSED.iter().any(|it| extension.eq_ignore_ascii_case(it))
     };
     match files.iter().find(is_packed) {
-        Some(file) => Err(Error::unsupported("compressed CSV")
-            .with_hint(format!("Unpack {} first.", file.location))),
+        Some(file) => Err(Error::unsupported("this kind of compressed CSV")
+            .with_hint(format!("Unpack {} first, or compress it with gzip.", file.location))),
         None => Ok(files),
     }
 }
@@ -168,7 +170,7 @@ async fn cut(file: File, csv: Csv, places: Arc<Places>) -> Result<Vec<ListedFile
     Ok(listed.collect())
 }
 
-fn listed(rows: Rows, file: File) -> ListedFile {
+pub(super) fn listed(rows: Rows, file: File) -> ListedFile {
     let bytes = file.part.as_ref().map_or(file.size, |it| Bytes(it.bytes.end - it.bytes.start));
     let rows = rows.max(Rows(1));
     let file = Arc::new(File { nominal_rows: Some(rows), ..file });
@@ -176,7 +178,7 @@ fn listed(rows: Rows, file: File) -> ListedFile {
 }
 
 /// The same columns, in the types in which they are decoded.
-fn readable(schema: &Schema) -> Result<SchemaRef> {
+pub(super) fn readable(schema: &Schema) -> Result<SchemaRef> {
     let fields = schema.fields().iter().map(|field| match column_type(field.data_type()) {
         nested if !has_text(&nested) => {
             Err(Error::unsupported(format!("the type of column \"{}\" in CSV", field.name())))

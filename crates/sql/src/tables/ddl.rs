@@ -4,24 +4,35 @@ use std::future::Future;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use datafusion::common::TableReference;
-use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
+<<<<<<< main
     AlterTable, AlterTableOperation, Analyze, CreateIndex, Expr, Ident, ObjectName, SqlOption,
     Value,
+||||||| base
+    AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
+=======
+    AlterTable, AlterTableOperation, Analyze, Expr, Ident, ObjectName, SqlOption, Value,
+>>>>>>> growth
 };
+<<<<<<< main
 use pivotwell_catalog::{Table, conflict};
 use pivotwell_dialect::{SCHEMA, folded};
+||||||| base
+use pivotwell_catalog::Table;
+use pivotwell_dialect::{SCHEMA, folded};
+=======
+use pivotwell_catalog::{Actor, Need, Table, WrittenName};
+use pivotwell_dialect::{CATALOG, folded};
+>>>>>>> growth
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
 use super::options::switch;
-use super::{Shared, Tables, is_public};
+use super::{Shared, Tables};
 use crate::statistics;
 
 impl Tables {
     /// `DROP TABLE`. An external table's files stay. A stored one's go when no query reads them.
-    pub async fn drop(&self, names: &[ObjectName], if_exists: bool) -> Result<()> {
-        let names = names.iter().map(parse_name).collect::<Result<Vec<_>>>()?;
+    pub async fn drop(&self, names: Vec<String>, if_exists: bool) -> Result<()> {
         if names
             .iter()
             .filter_map(|it| self.0.catalog.table(it))
@@ -38,13 +49,11 @@ impl Tables {
     }
 
     /// `ALTER TABLE … SET (row_count = …, size_bytes = …, auto_analyze = …)`.
-    pub async fn alter(&self, statement: &AlterTable) -> Result<()> {
+    pub async fn alter(&self, statement: &AlterTable, actor: &Actor) -> Result<()> {
         let (mut rows, mut bytes, mut heals) = (None, None, None);
         for operation in &statement.operations {
             let AlterTableOperation::SetOptionsParens { options } = operation else {
-                return Err(Error::unsupported(format!("ALTER TABLE … {operation}")).with_hint(
-                    "ALTER TABLE can only SET row_count, size_bytes and auto_analyze.",
-                ));
+                return Err(super::alteration::unsupported(operation));
             };
             for option in options {
                 match option {
@@ -61,8 +70,14 @@ impl Tables {
                 }
             }
         }
-        let table = match self.0.catalog.existing_table(&parse_name(&statement.name)?) {
-            Err(_) if statement.if_exists => return Ok(()),
+        let table = match self.own_table(&statement.name, actor) {
+            Err(error)
+                if statement.if_exists
+                    && [SqlState::UNDEFINED_TABLE, SqlState::INVALID_SCHEMA_NAME]
+                        .contains(&error.state) =>
+            {
+                return Ok(());
+            }
             found => found?,
         };
         self.off_the_runtime(move |shared| {
@@ -78,6 +93,7 @@ impl Tables {
         .await
     }
 
+<<<<<<< main
     /// `CREATE INDEX`, which pandas sends unasked. None is built, so it must be one that changes no answer.
     pub fn check_index(&self, index: &CreateIndex) -> Result<()> {
         if index.unique {
@@ -98,14 +114,44 @@ impl Tables {
     }
 
     /// `ANALYZE`, of one table or of all. `run` answers an ordinary query.
+||||||| base
+    /// `ANALYZE`, of one table or of all. `run` answers an ordinary query.
+=======
+    fn own_table(&self, name: &ObjectName, actor: &Actor) -> Result<Arc<Table>> {
+        let directory = self.0.catalog.directory()?;
+        let name = directory.resolve(
+            &directory.principal(actor)?,
+            &written_name(name)?,
+            Need::Ownership,
+        )?;
+        self.0.catalog.existing_table(&name.to_string())
+    }
+
+    /// The table that the statement names, or else all that `actor` owns and may read.
+    pub fn to_analyze(&self, statement: &Analyze, actor: &Actor) -> Result<Vec<Arc<Table>>> {
+        if let Some(name) = &statement.table_name {
+            return Ok(vec![self.own_table(name, actor)?]);
+        }
+        let directory = self.0.catalog.directory()?;
+        let who = directory.principal(actor)?;
+        let own = directory.relations().filter(|it| {
+            directory.allows(&who, it, Need::Ownership) && directory.is_open_to(&who, it)
+        });
+        Ok(own.filter_map(|it| self.0.catalog.table(&directory.name_of(it).to_string())).collect())
+    }
+
+    /// `run` answers an ordinary query.
+>>>>>>> growth
     pub async fn analyze<Answer>(
         &self,
-        statement: &Analyze,
+        tables: Vec<Arc<Table>>,
+        columns: &[Ident],
         run: impl Fn(String) -> Answer,
     ) -> Result<()>
     where
         Answer: Future<Output = Result<Vec<RecordBatch>>>,
     {
+<<<<<<< main
         let tables = match &statement.table_name {
             Some(name) => vec![self.0.catalog.existing_table(&parse_name(name)?)?],
             None => {
@@ -113,12 +159,33 @@ impl Tables {
                 all.filter(|it| it.definition.check_readable().is_ok()).collect()
             }
         };
+||||||| base
+        let tables = match &statement.table_name {
+            Some(name) => vec![self.0.catalog.existing_table(&parse_name(name)?)?],
+            None => self.0.catalog.tables(),
+        };
+=======
+>>>>>>> growth
         for table in tables {
             table.definition.check_readable()?;
             self.grow(&table).await;
             let table = self.0.catalog.table(&table.definition.name).unwrap_or(table);
             // The columns that are listed are analyzed, with all the others.
+<<<<<<< main
             statement.columns.iter().try_for_each(|it| check_column(&table, it))?;
+||||||| base
+            for column in statement.columns.iter().map(folded) {
+                let message = format!("column \"{column}\" does not exist");
+                let found = table.definition.schema.index_of(&column);
+                found.map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))?;
+            }
+=======
+            for column in columns.iter().map(folded) {
+                let message = format!("column \"{column}\" does not exist");
+                let found = table.definition.schema.index_of(&column);
+                found.map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))?;
+            }
+>>>>>>> growth
             let analyzing = async {
                 let table = self.pin(table.clone()).await?.table().clone();
                 let found = statistics::analyze(&table, &run).await?;
@@ -165,19 +232,24 @@ fn is_interruption(error: &Error) -> bool {
     error.state.as_str().starts_with("57")
 }
 
-pub(super) fn parse_name(name: &ObjectName) -> Result<String> {
-    let reference = object_name_to_table_reference(name.clone(), true)
-        .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, error.message()))?;
-    table_name(&reference)
+pub fn written_name(name: &ObjectName) -> Result<WrittenName> {
+    name_of_parts(name.0.iter().filter_map(|part| part.as_ident().map(folded)).collect())
 }
 
-pub(super) fn table_name(reference: &TableReference) -> Result<String> {
-    if is_public(reference) {
-        return Ok(reference.table().to_owned());
-    }
-    let message = format!("{reference} cannot be created or changed");
-    Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-        .with_hint(format!("Only tables in the schema \"{SCHEMA}\" can.")))
+/// A relation's name may begin with that of the one database.
+pub fn name_of_parts(parts: Vec<String>) -> Result<WrittenName> {
+    let (schema, name) = match &parts[..] {
+        [name] => (None, name),
+        [schema, name] => (Some(schema), name),
+        [database, schema, name] if database == CATALOG => (Some(schema), name),
+        _ => {
+            return Err(Error::unsupported(format!(
+                "the cross-database reference {}",
+                parts.join(".")
+            )));
+        }
+    };
+    Ok(WrittenName { schema: schema.cloned(), name: name.clone() })
 }
 
 /// Reads `50`, `'50'` or `5e9`.

@@ -35,7 +35,8 @@ use pivotwell_formats::storage::{
     LocalDraft, Object, PartSizes, Upload, outcome_unknown, unsettled_deletes,
 };
 use pivotwell_formats::write::Draft;
-use pivotwell_protocol::{Error, File, QueryId, Result, SqlState, WrittenFile};
+use pivotwell_protocol::{Error, File, QueryId, Result, SqlState};
+use pivotwell_snapshot::WrittenFile;
 
 use super::Tables;
 use super::access::Place;

@@ -3,7 +3,7 @@
 //! A plan is made from a bounded number of footers, however many files there are. The other files
 //! are given a nominal count of rows, which the workers scale to the true one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -18,21 +18,29 @@ use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData};
 use parquet::file::statistics::Statistics;
-use pivotwell_containment::{Breach, Sandbox, shield};
+use pivotwell_containment::{Breach, Sandbox};
 use pivotwell_formats::footer;
 use pivotwell_formats::scan::Partition;
 use pivotwell_formats::storage::{self, FooterError, is_in_bucket};
 use pivotwell_formats::write::value_bytes;
-use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Error, File, Result, Rows, SqlState, Zone};
 use pivotwell_runtime::zones;
+use pivotwell_snapshot::{
+    FieldIds, FileShape, RowGroup, SECTIONS_OF_A_LISTED_FILE, SECTIONS_OF_A_STORED_FILE,
+    TableSnapshot,
+};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
+<<<<<<< main
 use super::{hive, runs};
+||||||| base
+=======
+use super::listing::Selection;
+>>>>>>> growth
 
 /// How many footers a query waits for, of local files and of far ones.
 const MOST_NEAR: usize = 4096;
@@ -47,15 +55,24 @@ const MEMORY_A_BYTE: u64 = 64;
 const MOST_MEMORY: Bytes = Bytes::mib(512);
 /// Footers that take no more than this are decoded side by side.
 const USUAL_MEMORY: Bytes = Bytes::mib(16);
-const MOST_ZONE_BYTES: usize = 512 << 20;
+const MOST_SHAPE_BYTES: usize = 512 << 20;
+/// Of each table: all its files, and a few sets of partitions.
+const SELECTIONS_KEPT: usize = 4;
 /// As many as PostgreSQL's protocol can count. Columns are looked up by name, one by one.
 const MOST_COLUMNS: usize = i16::MAX as usize;
 
 pub struct Footer {
     pub file: Arc<File>,
+<<<<<<< main
     pub row_groups: Vec<(Rows, Bytes)>,
     zones: KeptZones,
     zones_of_runs: OnceLock<Arc<[Zone]>>,
+||||||| base
+    pub row_groups: Vec<(Rows, Bytes)>,
+    zones: KeptZones,
+=======
+    shape: KeptShape,
+>>>>>>> growth
     /// In the file's own types.
     pub schema: SchemaRef,
     /// See [`footer::meant_as_clocks`].
@@ -68,12 +85,35 @@ pub struct Footer {
     pub beyond_nanoseconds: Vec<usize>,
 }
 
+/// A footer whose row groups have yet to be packed into its shape.
+struct DecodedFooter {
+    footer: Footer,
+    row_groups: Vec<(Rows, Bytes)>,
+    zones: Vec<Zone>,
+}
+
+/// A file of a listing.
+pub struct MeasuredFile {
+    pub file: Arc<File>,
+    measure: Measure,
+}
+
+enum Measure {
+    Read(Arc<Footer>),
+    /// The file then has nominal rows.
+    Guessed(RowGroup),
+}
+
 /// Those of one table's files that have been read.
 #[derive(Default)]
 pub struct Footers {
     known: Mutex<HashMap<String, Arc<Footer>>>,
     /// Fingerprints of the files whose footers or headers were read for their columns, and not kept.
     seen: Mutex<HashSet<u64>>,
+    /// The ids under which the bounds of all these files have their columns.
+    fields: Arc<Mutex<FieldIds>>,
+    /// Queries share these for as long as they find the same files. The last that was used is first.
+    selections: Mutex<VecDeque<Selection>>,
 }
 
 impl Footers {
@@ -84,11 +124,43 @@ impl Footers {
             let unknown: Vec<_> = files.iter().filter(|it| of(&known, it).is_none()).collect();
             worth_reading(unknown, files)
         };
-        read_all(chosen, places).await
+        self.read_all(chosen, places).await
+    }
+
+    /// In the order of `files`. The work ends at the first error, or when nobody waits for it.
+    ///
+    /// A few bytes of a footer can stand for very many: each column has a copy of its groups' names. So
+    /// footers are decoded side by side in little memory, and those that prove large one after another.
+    pub async fn read_all(
+        &self,
+        files: Vec<File>,
+        places: &Arc<Places>,
+    ) -> Result<Vec<Arc<Footer>>> {
+        let abandoned = CancellationToken::new();
+        let _on_leaving = abandoned.clone().drop_guard();
+        let (places, fields) = (places.clone(), self.fields.clone());
+        let reader = Arc::new(Reader { places, fields, abandoned, kept: Mutex::default() });
+        let usual: Vec<_> = if files.iter().all(|file| is_in_bucket(&file.location)) {
+            let reads = files.iter().map(|file| reader.clone().unless_large(file.clone()).boxed());
+            futures::stream::iter(reads.collect_vec()).buffered(MOST_FAR).try_collect().await?
+        } else {
+            let (reader, files, runtime) = (reader.clone(), files.clone(), Handle::current());
+            let read = move |file| runtime.block_on(reader.clone().unless_large(file));
+            let reading = move || files.into_par_iter().map(read).collect::<Result<_>>();
+            tokio::task::spawn_blocking(reading).await.map_err(Error::internal)??
+        };
+        let mut footers = Vec::new();
+        for (file, footer) in files.into_iter().zip(usual) {
+            footers.push(match footer {
+                Some(footer) => footer,
+                None => reader.clone().alone(file).await?,
+            });
+        }
+        Ok(footers)
     }
 
     /// Remembers the footers that were `read`, and gives each file its rows, in the same order.
-    pub fn measure(&self, files: Vec<File>, read: Vec<Arc<Footer>>) -> Vec<ListedFile> {
+    pub fn measure(&self, files: Vec<File>, read: Vec<Arc<Footer>>) -> Vec<MeasuredFile> {
         let mut known = self.known.lock();
         known.extend(read.into_iter().map(|footer| (footer.file.location.clone(), footer)));
         let footers: Vec<_> = files.iter().map(|file| of(&known, file).cloned()).collect();
@@ -100,6 +172,30 @@ impl Footers {
             None => density.list(file),
         });
         listed.collect()
+    }
+
+    /// All of these files, in this order.
+    pub fn select(&self, files: &[&MeasuredFile]) -> Selection {
+        let has_same_files = |selection: &Selection| {
+            let (tree, wanted) = (selection.files.files(), files.iter().map(|it| Some(&it.file)));
+            tree.summary().files == files.len() as u64
+                && tree.iter().map(|it| it.listed()).eq(wanted)
+        };
+        let recent = self.selections.lock().clone();
+        let selection = recent.into_iter().find(has_same_files).unwrap_or_else(|| {
+            let shaped = files.iter().map(|MeasuredFile { file, measure }| match measure {
+                Measure::Read(footer) => (file.clone(), footer.shape.0.clone()),
+                Measure::Guessed(guess) => (file.clone(), FileShape::new([guess.clone()], 1)),
+            });
+            let fields = self.fields.lock().clone();
+            Selection::listed(TableSnapshot::of_shapes(shaped.collect(), fields))
+        });
+        let digest = |it: &Selection| it.files.files().summary().digest;
+        let mut recent = self.selections.lock();
+        recent.retain(|other| digest(other) != digest(&selection));
+        recent.push_front(selection.clone());
+        recent.truncate(SELECTIONS_KEPT);
+        selection
     }
 
     pub fn add(&self, footers: Vec<Arc<Footer>>) {
@@ -160,36 +256,10 @@ fn worth_reading<'a>(mut unknown: Vec<&'a File>, all: &'a [File]) -> Vec<File> {
     unknown.into_iter().cloned().collect()
 }
 
-/// In the order of `files`. The work ends at the first error, or when nobody waits for it.
-///
-/// A few bytes of a footer can stand for very many: each column has a copy of its groups' names. So
-/// footers are decoded side by side in little memory, and those that prove large one after another.
-pub async fn read_all(files: Vec<File>, places: &Arc<Places>) -> Result<Vec<Arc<Footer>>> {
-    let abandoned = CancellationToken::new();
-    let _on_leaving = abandoned.clone().drop_guard();
-    let reader = Arc::new(Reader { places: places.clone(), abandoned, kept: Mutex::default() });
-    let usual: Vec<_> = if files.iter().all(|file| is_in_bucket(&file.location)) {
-        let reads = files.iter().map(|file| reader.clone().unless_large(file.clone()).boxed());
-        futures::stream::iter(reads.collect_vec()).buffered(MOST_FAR).try_collect().await?
-    } else {
-        let (reader, files, runtime) = (reader.clone(), files.clone(), Handle::current());
-        let read = move |file| runtime.block_on(reader.clone().unless_large(file));
-        let reading = move || files.into_par_iter().map(read).collect::<Result<_>>();
-        tokio::task::spawn_blocking(reading).await.map_err(Error::internal)??
-    };
-    let mut footers = Vec::new();
-    for (file, footer) in files.into_iter().zip(usual) {
-        footers.push(match footer {
-            Some(footer) => footer,
-            None => reader.clone().alone(file).await?,
-        });
-    }
-    Ok(footers)
-}
-
 /// Reads the footers of one statement.
 struct Reader {
     places: Arc<Places>,
+    fields: Arc<Mutex<FieldIds>>,
     abandoned: CancellationToken,
     /// The distinct schemas so far, and the bytes of all that is kept but zones.
     kept: Mutex<(HashSet<SchemaRef>, usize)>,
@@ -216,13 +286,17 @@ impl Reader {
         footer.await
     }
 
-    async fn within(&self, memory: Bytes, file: File) -> Result<Footer> {
-        let read = Footer::read(memory, file, self.places.clone());
+    async fn within(&self, memory: Bytes, file: File) -> Result<DecodedFooter> {
+        let read = DecodedFooter::read(memory, file, self.places.clone());
         self.abandoned.run_until_cancelled(read).await.unwrap_or_else(|| Err(Error::cancelled()))
     }
 
     /// Thousands of files have the same schema, and one copy serves them all.
-    fn keep(&self, mut footer: Footer) -> Result<Arc<Footer>> {
+    fn keep(&self, decoded: DecodedFooter) -> Result<Arc<Footer>> {
+        let DecodedFooter { mut footer, row_groups, zones } = decoded;
+        let known = self.fields.lock().clone();
+        let field_of = |key| known.get(key).or_else(|| Some(self.fields.lock().get_or_add(key)));
+        footer.shape = KeptShape::new(|| RowGroup::from_zones(&row_groups, &zones, field_of));
         let (schemas, bytes) = &mut *self.kept.lock();
         for schema in footer.schema_of_clocks.iter_mut().chain([&mut footer.schema]) {
             match schemas.get(schema) {
@@ -233,7 +307,7 @@ impl Reader {
                 }
             }
         }
-        *bytes += size_of_val(&footer.row_groups[..]) + size_of_val(&footer.field_bytes[..]);
+        *bytes += size_of_val(&row_groups[..]) + size_of_val(&footer.field_bytes[..]);
         if *bytes as u64 <= MOST_MEMORY.0 {
             return Ok(Arc::new(footer));
         }
@@ -242,34 +316,31 @@ impl Reader {
     }
 }
 
-/// Zones only save work, and are most of what is kept of a footer. So the process keeps only so many.
+/// The bounds of single row groups only save work, and are most of what is kept of a footer. So the
+/// process keeps only so many, and beyond that a few sections of each file.
 #[derive(Default)]
-struct KeptZones(Arc<[Zone]>);
+struct KeptShape(FileShape);
 
-static ZONE_BYTES: AtomicUsize = AtomicUsize::new(0);
+static SHAPE_BYTES: AtomicUsize = AtomicUsize::new(0);
 
-impl KeptZones {
-    fn if_there_is_room(zones: Vec<Zone>) -> Self {
-        let bytes = Self::bytes_of(&zones);
-        let grown = |all: usize| Some(all + bytes).filter(|all| *all <= MOST_ZONE_BYTES);
-        match ZONE_BYTES.fetch_update(Relaxed, Relaxed, grown) {
-            Ok(_) => Self(shield(|| zones.into())),
-            Err(_) => Self::default(),
+impl KeptShape {
+    fn new<I: Iterator<Item = RowGroup>>(groups: impl Fn() -> I) -> Self {
+        let mut shape = FileShape::new(groups(), SECTIONS_OF_A_LISTED_FILE);
+        if SHAPE_BYTES.load(Relaxed) + shape.heap_bytes() > MOST_SHAPE_BYTES {
+            shape = FileShape::new(groups(), SECTIONS_OF_A_STORED_FILE);
         }
-    }
-
-    fn bytes_of(zones: &[Zone]) -> usize {
-        size_of_val(zones) + zones.iter().map(|zone| size_of_val(&zone.0[..])).sum::<usize>()
+        SHAPE_BYTES.fetch_add(shape.heap_bytes(), Relaxed);
+        Self(shape)
     }
 }
 
-impl Drop for KeptZones {
+impl Drop for KeptShape {
     fn drop(&mut self) {
-        ZONE_BYTES.fetch_sub(Self::bytes_of(&self.0), Relaxed);
+        SHAPE_BYTES.fetch_sub(self.0.heap_bytes(), Relaxed);
     }
 }
 
-impl Footer {
+impl DecodedFooter {
     async fn read(memory: Bytes, file: File, places: Arc<Places>) -> Result<Self> {
         let location = file.location.clone();
         let sandbox = Sandbox::new(Some(memory.0 as usize));
@@ -313,6 +384,7 @@ impl Footer {
             ParquetError::NYI(what) => Error::unsupported(format!("{what} in {}", file.location)),
             other => corrupt(&file, &other),
         })?;
+<<<<<<< main
         Ok(Self {
             row_groups: row_groups(loaded.metadata())
                 .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
@@ -321,31 +393,60 @@ impl Footer {
                 loaded.schema(),
             )),
             zones_of_runs: OnceLock::new(),
+||||||| base
+        Ok(Self {
+            row_groups: row_groups(loaded.metadata())
+                .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
+            zones: KeptZones::if_there_is_room(zones::of_footer(
+                loaded.metadata(),
+                loaded.schema(),
+            )),
+=======
+        let row_groups = row_groups(loaded.metadata())
+            .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?;
+        let footer = Footer {
+            shape: KeptShape::default(),
+>>>>>>> growth
             schema: footer::meant(&loaded),
             schema_of_clocks: footer::meant_as_clocks(&loaded),
             partitions: partitions(&file, &loaded),
             field_bytes: value_bytes(loaded.metadata()),
             beyond_nanoseconds: beyond_nanoseconds(loaded.metadata()),
             file,
-        })
+        };
+        Ok(Self { footer, row_groups, zones: zones::of_footer(loaded.metadata(), loaded.schema()) })
     }
+}
 
+impl Footer {
     pub fn location(&self) -> &str {
         &self.file.location
     }
 
     pub fn rows(&self) -> Rows {
-        self.row_groups.iter().map(|(rows, _)| *rows).sum()
+        self.shape.0.rows()
     }
 
+<<<<<<< main
     fn list(&self, file: File, in_runs: bool) -> ListedFile {
+||||||| base
+    fn list(&self, file: File) -> ListedFile {
+=======
+    fn list(self: Arc<Self>, file: File) -> MeasuredFile {
+>>>>>>> growth
         let file = File { nominal_rows: None, ..file };
         let file = if file == *self.file { self.file.clone() } else { Arc::new(file) };
+<<<<<<< main
         if in_runs {
             let zones = self.zones_of_runs.get_or_init(|| runs::zones(&self.zones.0)).clone();
             return ListedFile { file, row_groups: runs::sizes(&self.row_groups), zones };
         }
         ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.0.clone() }
+||||||| base
+        ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.0.clone() }
+=======
+        MeasuredFile { file, measure: Measure::Read(self) }
+>>>>>>> growth
     }
 }
 
@@ -361,19 +462,20 @@ impl Density {
         for footer in footers {
             size += footer.file.size.0 as f64;
             rows += footer.rows().0 as f64;
-            bytes += footer.row_groups.iter().map(|(_, bytes)| bytes.0 as f64).sum::<f64>();
+            bytes += footer.shape.0.decoded_size().0 as f64;
         }
         Self { rows: rows / size.max(1.0), uncompressed_bytes: bytes / size.max(1.0) }
     }
 
     /// It has at least one nominal row, or nobody would open it.
-    fn list(&self, mut file: File) -> ListedFile {
+    fn list(&self, mut file: File) -> MeasuredFile {
         let size = file.size.0 as f64;
         let rows =
             file.nominal_rows.unwrap_or(Rows((size * self.rows).round() as u64)).max(Rows(1));
         file.nominal_rows = Some(rows);
-        let bytes = Bytes((size * self.uncompressed_bytes) as u64);
-        ListedFile { file: Arc::new(file), row_groups: vec![(rows, bytes)], zones: Arc::default() }
+        let decoded_size = Bytes((size * self.uncompressed_bytes) as u64);
+        let guess = RowGroup { rows, decoded_size, ..RowGroup::default() };
+        MeasuredFile { file: Arc::new(file), measure: Measure::Guessed(guess) }
     }
 }
 

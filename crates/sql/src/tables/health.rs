@@ -11,9 +11,7 @@ use std::time::Duration;
 use chrono::Utc;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Count, Health, Table};
-use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{QueryId, Result, Rows};
-use roaring::RoaringTreemap;
 
 use super::Tables;
 
@@ -81,14 +79,4 @@ impl Tables {
         }
         Ok(None)
     }
-}
-
-/// The rows that a scan of `files` yields.
-pub fn rows_in(files: &[ListedFile]) -> Rows {
-    let rows = files.iter().map(|listed| {
-        let deleted = RoaringTreemap::deserialize_from(listed.file.deleted.as_ref());
-        let rows: Rows = listed.row_groups.iter().map(|(rows, _)| *rows).sum();
-        Rows(rows.0.saturating_sub(deleted.map_or(0, |deleted| deleted.len())))
-    });
-    rows.sum()
 }

@@ -200,7 +200,7 @@ impl Snapshot {
         }
         let read = lister.remembered.footers.read_new(&files, &lister.places).await?;
         let files = lister.remembered.footers.measure(files, read);
-        Ok(Selection { files: Arc::new(files), pruned })
+        Ok(Selection { pruned, ..lister.remembered.footers.select(&Vec::from_iter(&files)) })
     }
 
     /// The files that may have rows for which `predicate` holds, in the order of their names.

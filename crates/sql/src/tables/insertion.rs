@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
 use datafusion::scalar::ScalarValue;
@@ -13,17 +13,20 @@ use datafusion::sql::sqlparser::ast::{self, Insert, SetExpr, TableObject, Value}
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
-use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
+use pivotwell_catalog::{
+    Layout, Need, Principal, Privilege, RelationKind, Rounding, Table, TableDefinition, conflict,
+};
 use pivotwell_dialect::{BaseType, Json, SqlType, cut_to};
 use pivotwell_dialect::{
-    FIT_DIGITS, FIT_LENGTH, FIT_SCALE, PROVISIONAL, SCHEMA, TO_CHARACTER, folded, is_plain_numeric,
+    FIT_DIGITS, FIT_LENGTH, FIT_SCALE, PROVISIONAL, TO_CHARACTER, folded, is_plain_numeric,
     padded_width, printed, provisional_type, quote_identifier, rounded_time, to_error,
     written_cast, written_in,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::constraints::KeyCheck;
 use super::creation::query;
-use super::ddl::parse_name;
+use super::ddl::written_name;
 use super::remote::RemoteTables;
 use super::{Tables, constraints};
 
@@ -34,7 +37,7 @@ pub struct Insertion {
     pub table: Arc<Table>,
     pub layout: Layout,
     /// For each column of the query, the table's column that it fills.
-    positions: Vec<usize>,
+    pub(super) positions: Vec<usize>,
     /// The statement names them, so the query must have them all.
     are_listed: bool,
     /// The cells of `VALUES` that say `DEFAULT`, by their row and their column.
@@ -45,26 +48,103 @@ impl Tables {
     /// A table that can be written to. It may wait for the catalog.
     pub fn stored_table(&self, name: &str) -> Result<(Arc<Table>, Layout)> {
         let table = self.0.catalog.existing_table(name)?;
+<<<<<<< main
         table.definition.check_readable()?;
         let layout = self.0.catalog.layout(&table)?.ok_or_else(|| {
             Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
                 .with_hint("Only a table that CREATE TABLE made can be written to.")
         })?;
+||||||| base
+        let layout = self.0.catalog.layout(&table)?.ok_or_else(|| {
+            Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
+                .with_hint("Only a table that CREATE TABLE made can be written to.")
+        })?;
+=======
+        let layout = self.0.catalog.layout(&table)?.ok_or_else(|| not_stored(name))?;
+>>>>>>> growth
         Ok((table, layout))
     }
 }
 
+fn not_stored(name: &str) -> Error {
+    Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
+        .with_hint("Only a table that CREATE TABLE made can be written to.")
+}
+
 impl RemoteTables {
-    /// An insertion, and the query for its rows.
-    pub fn insertion(&self, insert: Insert) -> Result<(Insertion, Box<ast::Query>)> {
+    /// An insertion, and the query for its rows. `with` stands before the word `INSERT`.
+    pub fn insertion(
+        &self,
+        with: Option<ast::With>,
+        insert: Insert,
+        who: &Principal,
+    ) -> Result<(Insertion, Box<ast::Query>)> {
         let TableObject::TableName(name) = &insert.table else {
             return Err(Error::internal("INSERT names no table"));
         };
         let names: Vec<_> = insert.columns.iter().map(column_name).try_collect()?;
-        let mut insertion = Insertion::new(self.stored_table(&parse_name(name)?)?, &names)?;
+        let mut insertion = self.insertion_into(name, &names, who)?;
         let mut source = insert.source.map_or_else(|| query("VALUES (DEFAULT)"), Ok)?;
         insertion.prepare_values(&mut source);
+        if with.is_some() && source.with.is_some() {
+            let inner = std::mem::replace(&mut source, query("SELECT 1")?);
+            *source.body = SetExpr::Query(inner);
+        }
+        source.with = with.or(source.with);
         Ok((insertion, source))
+    }
+
+    /// Fails unless `who` may fill these `columns`, or all if there are none.
+    pub fn insertion_into(
+        &self,
+        table: &ast::ObjectName,
+        columns: &[String],
+        who: &Principal,
+    ) -> Result<Insertion> {
+        let insertion =
+            Insertion::new(self.table_to_change(table, who, &[Privilege::Insert])?, columns)?;
+        self.check_columns(&insertion.table, who, Privilege::Insert, &insertion.positions)?;
+        Ok(insertion)
+    }
+
+    /// Fails unless `who` has each of the `privileges` on some column of it.
+    pub(super) fn table_to_change(
+        &self,
+        table: &ast::ObjectName,
+        who: &Principal,
+        privileges: &[Privilege],
+    ) -> Result<(Arc<Table>, Layout)> {
+        let directory = self.directory()?;
+        let relation = directory.find_rows(who, &written_name(table)?)?;
+        for privilege in privileges {
+            directory.authorize(who, relation, Need::OnSomeColumn(*privilege))?;
+        }
+        let name = directory.name_of(relation).to_string();
+        let RelationKind::Table(id) = relation.kind else { return Err(not_stored(&name)) };
+        match self.stored_table(&name)? {
+            stored if stored.0.id == id => Ok(stored),
+            // Another table has taken the name since the directory was sent.
+            _ if self.look_again()? => self.table_to_change(table, who, privileges),
+            _ => Err(conflict(&name)),
+        }
+    }
+
+    /// Fails unless `who` has the `privilege` on the columns at these `positions`.
+    pub(super) fn check_columns(
+        &self,
+        table: &Table,
+        who: &Principal,
+        privilege: Privilege,
+        positions: &[usize],
+    ) -> Result<()> {
+        let directory = self.directory()?;
+        let relation = directory.relation(&table.definition.full_name())?;
+        let granted = directory.granted_columns(who, relation, privilege);
+        let mut names = positions.iter().map(|&at| table.definition.schema.field(at).name());
+        if granted.is_some_and(|granted| !names.all(|it| granted.contains(it))) {
+            directory.authorize(who, relation, Need::Privilege(privilege))?;
+        }
+        Ok(())
     }
 }
 
@@ -112,8 +192,13 @@ impl Insertion {
         fields.map(|it| (provisional_type(it.data_type()), SqlType::of(it).base)).collect()
     }
 
-    fn field(&self, position: usize) -> &Field {
+    pub(super) fn field(&self, position: usize) -> &Field {
         self.table.definition.schema.field(position)
+    }
+
+    /// The columns that the query fills, in its order.
+    pub fn columns(&self) -> Arc<Schema> {
+        Arc::new(Schema::new(self.positions.iter().map(|&at| self.field(at).clone()).collect_vec()))
     }
 
     /// Notes the cells of `VALUES` that say `DEFAULT`, and gives each parameter its column's type.
@@ -123,8 +208,7 @@ impl Insertion {
             let spelled = spelled_column(self.field(position));
             for (row, cells) in values.rows.iter_mut().enumerate() {
                 let Some(cell) = cells.get_mut(at) else { continue };
-                if matches!(cell, ast::Expr::Identifier(word) if word.quote_style.is_none() && folded(word) == "default")
-                {
+                if is_default(cell) {
                     self.defaulted.insert((row, at));
                     *cell = ast::Expr::value(Value::Null);
                 } else if let Some(data_type) = spelled.clone().filter(|_| is_parameter(cell)) {
@@ -154,15 +238,15 @@ impl Insertion {
         rules.filter_map(|(position, rule)| Some((position, rule.default.as_deref()?)))
     }
 
-    /// A query for the defaults that this `source` needs, if it needs any.
-    pub fn defaults(&self, source: &LogicalPlan) -> Result<Option<Box<ast::Query>>> {
-        let needed = self.needed_defaults(source.schema().fields().len());
+    /// A query for the defaults that a source of so many columns needs, if it needs any.
+    pub fn defaults(&self, given: usize) -> Result<Option<Box<ast::Query>>> {
+        let needed = self.needed_defaults(given);
         let list = needed.map(|(_, sql)| format!("({sql})")).join(", ");
         (!list.is_empty()).then(|| query(&format!("SELECT {list}"))).transpose()
     }
 
     /// The value of each of the [`defaults`](Self::defaults), by its column's position.
-    fn default_values(
+    pub(super) fn default_values(
         &self,
         given: usize,
         plan: Option<LogicalPlan>,
@@ -180,22 +264,17 @@ impl Insertion {
         }
     }
 
-    /// A query for the table's rows, if new ones must not have their keys.
+    /// A query for the table's rows, if new ones must not have their keys. It has the table's name in
+    /// plans, and is not to be resolved, since whoever may insert need not be allowed to read.
     pub fn existing_rows(&self) -> Result<Option<Box<ast::Query>>> {
         let is_needed = self.table.id != UNSAVED && !self.layout.constraints.keys.is_empty();
         let name = quote_identifier(&self.table.definition.name);
-        is_needed.then(|| query(&format!("SELECT * FROM {SCHEMA}.{name}"))).transpose()
+        is_needed.then(|| query(&format!("SELECT * FROM {name}"))).transpose()
     }
 
-    /// `source`, the [`defaults`](Self::defaults) and the [`existing`](Self::existing_rows) rows are
-    /// plans as written. So is the result, which has all of the table's columns.
-    pub fn assign(
-        &self,
-        source: LogicalPlan,
-        defaults: Option<LogicalPlan>,
-        existing: Option<LogicalPlan>,
-    ) -> Result<LogicalPlan> {
-        let (given, wanted) = (source.schema().fields().len(), self.positions.len());
+    /// Fails unless a source of so many columns fits.
+    pub(super) fn check_width(&self, given: usize) -> Result<()> {
+        let wanted = self.positions.len();
         if given > wanted || given < wanted && self.are_listed {
             let message = match given > wanted {
                 true => "INSERT has more expressions than target columns",
@@ -203,32 +282,76 @@ impl Insertion {
             };
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
+        Ok(())
+    }
+
+    /// `source` and the [`defaults`](Self::defaults) are plans as written. So is the result, which has all
+    /// of the table's columns.
+    pub fn assign(
+        &self,
+        source: LogicalPlan,
+        defaults: Option<LogicalPlan>,
+    ) -> Result<LogicalPlan> {
+        let given = source.schema().fields().len();
+        self.check_width(given)?;
         let defaults = self.default_values(given, defaults)?;
         let default = |position| defaults.get(&position).cloned().unwrap_or(lit(ScalarValue::Null));
         let source = self.convert_all(source, default)?;
         let mut values = Vec::new();
-        for (position, field) in self.table.definition.schema.fields().iter().enumerate() {
+        for position in 0..self.table.definition.schema.fields().len() {
             let value = match self.positions[..given].iter().position(|&filled| filled == position)
             {
                 Some(at) => Expr::from(source.schema().qualified_field(at)),
                 None => self.convert(default(position), source.schema(), position)?,
             };
-            let value = match self.layout.constraints.lengths.get(position) {
-                Some(&Some(most)) => FIT_LENGTH.call(vec![value, lit(i64::from(most))]),
-                _ => value,
-            };
-            let value = match padded_width(field) {
-                Some(width) => TO_CHARACTER.call(vec![value, lit(i64::from(width))]),
-                None => value,
-            };
-            values.push(value.alias(format!("assigned {position}")));
+            values.push(self.fit_length(value, position).alias(format!("assigned {position}")));
         }
-        let mut rows = Projection::try_new(values, Arc::new(source)).map(LogicalPlan::Projection);
-        for key in &self.layout.constraints.keys {
-            let names = key.iter().map(|&at| self.field(at).name()).join(", ");
-            rows = rows.and_then(|rows| constraints::unique(rows, existing.as_ref(), key, names));
+        Projection::try_new(values, Arc::new(source)).map(LogicalPlan::Projection).map_err(to_error)
+    }
+
+    /// The [assigned](Self::assign) `rows`, which fail if they repeat a key of their own or of the
+    /// [`existing`](Self::existing_rows) rows.
+    pub fn check_keys(
+        &self,
+        rows: LogicalPlan,
+        existing: Option<LogicalPlan>,
+    ) -> Result<LogicalPlan> {
+        let values = pivotwell_dialect::algebra::columns(rows.schema());
+        let checked = self.layout.constraints.keys.iter().try_fold(rows, |rows, key| {
+            constraints::unique(rows, self.key_check(key, &values), (existing.as_ref(), key), None)
+        });
+        checked.map_err(to_error)
+    }
+
+    /// For new rows that have these `values`, one for each column.
+    pub(super) fn key_check(&self, key: &[usize], values: &[Expr]) -> KeyCheck {
+        let parts = key.iter().map(|&at| values[at].clone()).collect();
+        let names = key.iter().map(|&at| self.field(at).name()).join(", ");
+        KeyCheck { parts, names, is_stored: None, is_new: None }
+    }
+
+    /// A [converted](Self::convert) value, held to the length of its column.
+    pub(super) fn fit_length(&self, value: Expr, position: usize) -> Expr {
+        let value = match self.layout.constraints.lengths.get(position) {
+            Some(&Some(most)) => FIT_LENGTH.call(vec![value, lit(i64::from(most))]),
+            _ => value,
+        };
+        match padded_width(self.field(position)) {
+            Some(width) => TO_CHARACTER.call(vec![value, lit(i64::from(width))]),
+            None => value,
         }
-        rows.map_err(to_error)
+    }
+
+    /// [Converts](Self::convert) a value that a statement gives, if its type can be assigned to the column.
+    pub(super) fn convert_given(
+        &self,
+        value: Expr,
+        input: &DFSchema,
+        position: usize,
+    ) -> Result<Expr> {
+        let value = pivotwell_dialect::without_dimensions(value, self.field(position).data_type());
+        check_assignable(&value.get_type(input).map_err(to_error)?, self.field(position))?;
+        self.convert(value, input, position)
     }
 
     /// Converts each value where it is written, so that no other row has a say in its type.
@@ -242,10 +365,7 @@ impl Insertion {
             if self.defaulted.contains(&(row, at)) {
                 return self.convert(default(position), input, position);
             }
-            let value =
-                pivotwell_dialect::without_dimensions(value, self.field(position).data_type());
-            check_assignable(&value.get_type(input).map_err(to_error)?, self.field(position))?;
-            self.convert(value, input, position)
+            self.convert_given(value, input, position)
         };
         let (values, input) = match source {
             LogicalPlan::Values(mut node) => {
@@ -272,7 +392,7 @@ impl Insertion {
     }
 
     /// A value in its column's type. It is rounded only to a scale that was declared.
-    fn convert(&self, value: Expr, input: &DFSchema, position: usize) -> Result<Expr> {
+    pub(super) fn convert(&self, value: Expr, input: &DFSchema, position: usize) -> Result<Expr> {
         let wanted = self.field(position).data_type();
         let value = if wanted.is_string() { printed(value, input) } else { value };
         let rounding = self
@@ -316,11 +436,15 @@ impl Insertion {
     }
 }
 
-fn column_name(name: &ast::ObjectName) -> Result<String> {
+pub(super) fn column_name(name: &ast::ObjectName) -> Result<String> {
     match &name.0[..] {
         [ast::ObjectNamePart::Identifier(name)] => Ok(folded(name)),
-        _ => Err(Error::unsupported(format!("inserting into {name}"))),
+        _ => Err(Error::unsupported(format!("assigning to {name}"))),
     }
+}
+
+pub(super) fn is_default(cell: &ast::Expr) -> bool {
+    matches!(cell, ast::Expr::Identifier(word) if word.quote_style.is_none() && folded(word) == "default")
 }
 
 fn is_parameter(cell: &ast::Expr) -> bool {
@@ -333,11 +457,21 @@ fn is_parameter(cell: &ast::Expr) -> bool {
 
 /// The type that a parameter has if it is stored in this column.
 fn spelled_column(column: &Field) -> Option<ast::DataType> {
+<<<<<<< main
     match SqlType::of(column).base {
         _ if !column.data_type().is_string() => spelled(column.data_type()),
         BaseType::Byte => parse_type("\"char\""),
         own => parse_type(own.name()),
     }
+||||||| base
+=======
+    let name = match SqlType::of(column).base {
+        _ if !column.data_type().is_string() => return spelled(column.data_type()),
+        BaseType::Byte => "\"char\"",
+        own => own.name(),
+    };
+    parse_type(name)
+>>>>>>> growth
 }
 
 fn parse_type(name: &str) -> Option<ast::DataType> {

@@ -4,19 +4,22 @@
 //! scans of a table, so that they agree. That happens after the query is optimized, when it is known
 //! which partitions it can do without.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::Table;
-use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{Error, File, Format, Result, SqlState};
+use pivotwell_planner::query::TableSnapshot;
+use pivotwell_protocol::{Error, File, Format, Result, Rows, SqlState};
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::access::{Place, Places};
-use super::footer::{self, Footers};
+use super::footer::{Footers, MeasuredFile};
 use super::growth::Growth;
 use super::listing_room::{FileTally, LISTING_ROOM};
 use super::search::{self, Search};
@@ -28,8 +31,31 @@ const FOOTERS_AT_ONCE: usize = 1024;
 /// What one scan reads.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Selection {
-    pub files: Arc<Vec<ListedFile>>,
+    pub files: TableSnapshot,
+    /// Those that a scan of all its files yields.
+    pub rows: Rows,
+    /// The columns for which any of its files has a [constant](File::constants).
+    pub constant_columns: Vec<String>,
     pub pruned: Pruned,
+}
+
+impl Selection {
+    /// Of files that lie on the workers.
+    pub fn stored(files: TableSnapshot) -> Self {
+        Self { rows: files.files().summary().live_rows(), files, ..Self::default() }
+    }
+
+    /// Of external files.
+    pub fn listed(files: TableSnapshot) -> Self {
+        let (mut rows, mut constant_columns) = (Rows(0), BTreeSet::new());
+        for (entry, file) in files.files().iter().filter_map(|it| Some((it, it.listed()?))) {
+            let deleted = RoaringTreemap::deserialize_from(file.deleted.as_ref());
+            rows += Rows(entry.rows().0.saturating_sub(deleted.map_or(0, |deleted| deleted.len())));
+            constant_columns.extend(file.constants.iter().map(|(name, _)| name));
+        }
+        let constant_columns = constant_columns.into_iter().cloned().collect();
+        Self { files, rows, constant_columns, pruned: Pruned::No }
+    }
 }
 
 /// How to tell what share of its table a [`Selection`] is.
@@ -85,37 +111,49 @@ impl Lister {
     ) -> Result<Vec<Selection>> {
         let table = &pinned.definition;
         if let Format::Csv(dialect) = &table.format {
+<<<<<<< main
             let files = Arc::new(csv::list(pinned, dialect, columns, self).await?);
             return Ok(vec![Selection { files, pruned: Pruned::No }; scans.len()]);
+||||||| base
+            let files = Arc::new(csv::list(table, dialect, self).await?);
+            return Ok(vec![Selection { files, pruned: Pruned::No }; scans.len()]);
+=======
+            let files = csv::list(table, dialect, self).await?;
+            return Ok(vec![Selection::listed(TableSnapshot::of_listing(&files)); scans.len()]);
+>>>>>>> growth
         }
         let search = Arc::new(Search::for_scans(table, scans));
         let files = self.find(&table.location, &search).await?;
         let read = self.remembered.footers.read_new(&files, &self.places).await?;
         self.growth.admit(pinned, &read).await?;
-        let all = Arc::new(self.remembered.footers.measure(files, read));
+        let all = self.remembered.footers.measure(files, read);
         if columns == Columns::All && !table.declared {
             self.look_for_columns(pinned, &all).await?;
         }
+        let whole = LazyCell::new(|| self.remembered.footers.select(&all.iter().collect_vec()));
         let selections = search.scans.iter().map(|scan| match scan.positions() {
-            none if none.is_empty() => Selection { files: all.clone(), pruned: Pruned::No },
+            none if none.is_empty() => whole.clone(),
             filters => {
                 let folders = all.iter().chunk_by(|listed| &listed.file.constants);
                 let wanted = folders.into_iter().filter(|(known, _)| scan.admit(known));
-                let files = Arc::new(wanted.flat_map(|(_, files)| files).cloned().collect());
-                Selection { files, pruned: Pruned::ByFilters(filters) }
+                let files = wanted.flat_map(|(_, files)| files).collect_vec();
+                Selection {
+                    pruned: Pruned::ByFilters(filters),
+                    ..self.remembered.footers.select(&files)
+                }
             }
         });
         Ok(selections.collect())
     }
 
     /// Has the table take up the columns of the files whose footers were not waited for.
-    async fn look_for_columns(&self, pinned: &Arc<Table>, files: &[ListedFile]) -> Result<()> {
+    async fn look_for_columns(&self, pinned: &Arc<Table>, files: &[MeasuredFile]) -> Result<()> {
         let footers = &self.remembered.footers;
         let unseen = footers.unseen(files.iter().map(|it| &*it.file));
         for some in unseen.chunks(FOOTERS_AT_ONCE) {
             let _turn = self.remembered.looking.lock().await;
             let some = footers.unseen(some.iter().copied()).into_iter().cloned().collect();
-            let read = footer::read_all(some, &self.places).await?;
+            let read = footers.read_all(some, &self.places).await?;
             self.growth.admit(pinned, &read).await?;
             footers.note_seen(read.iter().map(|it| &*it.file));
         }

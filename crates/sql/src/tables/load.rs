@@ -2,30 +2,47 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Schema, TimeUnit};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
-use datafusion::sql::sqlparser::ast::ObjectName;
+use pivotwell_calendar::Zone;
 use pivotwell_catalog::{Table, TableDefinition};
-use pivotwell_dialect::{Json, UUID, to_error};
+use pivotwell_dialect::{Json, is_plain_numeric, to_error};
 use pivotwell_formats::scan::Rules;
-use pivotwell_protocol::{Error, Format, Result, SqlState};
+use pivotwell_planner::query::TableSnapshot;
+use pivotwell_protocol::{Bytes, Error, File, Format, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
+<<<<<<< main
 use super::csv::has_text;
 use super::ddl::parse_name;
+||||||| base
+use super::ddl::parse_name;
+=======
+>>>>>>> growth
 use super::remote::RemoteTables;
 use super::schema::IN_A_ZONE;
-use super::{Insertion, PinnedTable, Tables, create};
+use super::{Insertion, PinnedTable, Tables, create, csv};
+use crate::statistics::from_footers;
 
 /// The id of the table of a load's files.
 pub(super) const NAMELESS: i64 = 0;
 
+/// The columns that `FORCE_NULL` and `FORCE_NOT_NULL` name. `*` stands for all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ForcedColumns {
+    pub null: Vec<String>,
+    pub not_null: Vec<String>,
+}
+
 impl RemoteTables {
-    /// The insertion, and the plan of its rows as written. The files' columns are `columns`, or all
-    /// of the table's: by name in Parquet, and in CSV by position unless the files' headers differ.
+    /// The plan of the rows for an `insertion`, as written. The files' columns are those that it fills: by name
+    /// in Parquet, and in CSV by position unless the files' headers differ. With no `location`, they are
+    /// the files that the client has uploaded.
     pub fn load(
         &self,
+<<<<<<< main
         table: &ObjectName,
         columns: &[String],
         force_null: &[String],
@@ -50,10 +67,62 @@ impl RemoteTables {
         let (name, location) = (format!("the files for {name}"), location.into());
         let files =
             self.pin_files(TableDefinition { name, location, schema, declared: true, format })?;
+||||||| base
+        table: &ObjectName,
+        columns: &[String],
+        force_null: &[String],
+        location: &str,
+        format: Format,
+        is_in_utc: bool,
+    ) -> Result<(Insertion, SessionState, LogicalPlan)> {
+        let insertion = Insertion::new(self.stored_table(&parse_name(table)?)?, columns)?;
+        let TableDefinition { name, schema, .. } = &insertion.table.definition;
+        let schema = match columns {
+            [] => Arc::clone(schema),
+            _ => {
+                let fields = columns.iter().filter_map(|name| schema.field_with_name(name).ok());
+                Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
+            }
+        };
+        let schema = as_written(&schema, matches!(format, Format::Csv(_)), is_in_utc);
+        let schema = forcing_null(&schema, force_null)?;
+        let (name, location) = (format!("the files for {name}"), location.into());
+        let files =
+            self.pin_files(TableDefinition { name, location, schema, declared: true, format })?;
+=======
+        insertion: &Insertion,
+        forced: &ForcedColumns,
+        location: Option<&str>,
+        mut format: Format,
+        zone: &Zone,
+    ) -> Result<(SessionState, LogicalPlan)> {
+        let (table, columns) = (&insertion.table.definition, insertion.columns());
+        let mut schema = as_written(&columns, matches!(format, Format::Csv(_)), zone.is_utc());
+        if let Format::Csv(csv) = &mut format {
+            (csv.time_zone, csv.day_first) = (zone.name().into(), zone.day_first);
+            schema = with_rules(&schema, insertion, forced)?;
+        }
+        let (name, is_uploaded) = (format!("the files for {}", table.name), location.is_none());
+        let location = location.unwrap_or_default().into();
+        let files = TableDefinition { name, location, schema, declared: true, format };
+        let files = self.pin_files(files, is_uploaded)?;
+>>>>>>> growth
         let plan = LogicalPlanBuilder::scan("files", provider_as_source(files), None)
             .and_then(|it| it.build());
-        Ok((insertion, self.state_for(&[])?, plan.map_err(to_error)?))
+        Ok((self.state_without_tables()?, plan.map_err(to_error)?))
     }
+}
+
+/// A table of the `files` that a client has sent.
+pub(super) fn pin_uploaded(mut definition: TableDefinition, files: &[File]) -> Result<PinnedTable> {
+    let rows = |file: &File| file.nominal_rows.unwrap_or_default();
+    definition.schema = csv::readable(&definition.schema)?;
+    let size: Bytes = files.iter().map(|it| it.size).sum();
+    let widths = std::iter::repeat(Bytes(size.0 / definition.schema.fields().len().max(1) as u64));
+    let statistics = from_footers(&definition.schema, files.iter().map(rows).sum(), widths);
+    let listed: Vec<_> = files.iter().map(|it| csv::listed(rows(it), it.clone())).collect();
+    let table = Arc::new(Table { id: NAMELESS, definition, statistics, analyzed_at: None });
+    Ok(PinnedTable::new(table, TableSnapshot::of_listing(&listed)))
 }
 
 impl Tables {
@@ -68,14 +137,33 @@ impl Tables {
     }
 }
 
+<<<<<<< main
 /// Marks the columns that `FORCE_NULL` `names`. The reader is also told of the table's limits, since
 /// only it knows the line that breaks one.
 fn with_rules(schema: &Schema, into: &Insertion, names: &[String]) -> Result<Arc<Schema>> {
     if let Some(name) = names.iter().find(|name| schema.fields().find(name).is_none()) {
         let message = format!("FORCE_NULL column \"{name}\" not referenced by COPY");
         return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+||||||| base
+/// Marks the columns that `FORCE_NULL` names.
+fn forcing_null(schema: &Schema, names: &[String]) -> Result<Arc<Schema>> {
+    if let Some(name) = names.iter().find(|name| schema.fields().find(name).is_none()) {
+        let message = format!("FORCE_NULL column \"{name}\" not referenced by COPY");
+        return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+=======
+/// Gives the columns of CSV their rules. The insertion checks `NOT NULL` and lengths too, but only the reader
+/// can name the line.
+fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Result<Arc<Schema>> {
+    for (option, names) in [("FORCE_NULL", &forced.null), ("FORCE_NOT_NULL", &forced.not_null)] {
+        if let Some(name) = names.iter().find(|it| *it != "*" && schema.fields().find(it).is_none())
+        {
+            let message = format!("{option} column \"{name}\" not referenced by COPY");
+            return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+>>>>>>> growth
     }
     let fields = schema.fields().iter().map(|field| {
+<<<<<<< main
         let at = into.table.definition.schema.index_of(field.name()).ok();
         let length = at.and_then(|at| *into.layout.constraints.lengths.get(at)?);
         let rules = Rules {
@@ -85,22 +173,47 @@ fn with_rules(schema: &Schema, into: &Insertion, names: &[String]) -> Result<Arc
             ..Rules::default()
         };
         rules.on(field)
+||||||| base
+        Rules { forces_null: names.contains(field.name()), ..Rules::default() }.on(field)
+=======
+        let at = into.table.definition.schema.index_of(field.name()).map_err(Error::internal)?;
+        let is_among = |names: &[String]| names.iter().any(|it| it == "*" || it == field.name());
+        let length = into.layout.constraints.lengths.get(at).copied().flatten();
+        let rules = Rules {
+            is_required: into.layout.rules.get(at).is_some_and(|it| it.required),
+            length: length
+                .filter(|_| into.table.definition.schema.field(at).data_type().is_string()),
+            forces_null: is_among(&forced.null),
+            forces_not_null: is_among(&forced.not_null),
+            ..Rules::default()
+        };
+        Ok(rules.on(field))
+>>>>>>> growth
     });
-    Ok(Arc::new(Schema::new(fields.collect::<Vec<_>>())))
+    Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
 
 /// What only a cast can check or read is left as the text that the files have.
 fn as_written(schema: &Schema, is_csv: bool, is_in_utc: bool) -> Arc<Schema> {
-    // The reader moves a time with an offset to UTC, which is right only for an instant.
-    let needs_cast = |own: &DataType| match own {
-        DataType::Timestamp(_, Some(_)) => !is_in_utc,
-        other => other.is_temporal(),
-    };
+    // The reader knows the session's zone only for microseconds.
+    let needs_cast = |own: &DataType| matches!(own, DataType::Timestamp(unit, _) if *unit != TimeUnit::Microsecond);
     let fields = schema.fields().iter().map(|field| match field.data_type() {
+<<<<<<< main
         own if is_csv && has_text(own) && (own.is_nested() || *own == UUID || needs_cast(own)) => {
             Arc::new(Rules { stays_text: true, ..Rules::default() }.on(field))
         }
         own if Json::of(own).is_some() || is_csv && own.is_nested() => {
+||||||| base
+        own if Json::of(own).is_some()
+            || is_csv && (own.is_nested() || *own == UUID || needs_cast(own)) =>
+        {
+=======
+        own if Json::of(own).is_some() && !is_csv
+            || is_csv
+                && (needs_cast(own)
+                    || own.is_nested() && Json::of(own).is_none() && !is_plain_numeric(own)) =>
+        {
+>>>>>>> growth
             Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
         }
         _ if !is_csv && !is_in_utc => {

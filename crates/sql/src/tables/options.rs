@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use pivotwell_formats::csv::encoding_named;
 use pivotwell_protocol::{Csv, Error, Iceberg, Result, SqlState};
 
 pub struct Options(BTreeMap<String, String>);
@@ -19,6 +20,7 @@ impl Options {
         self.0.remove(name)
     }
 
+<<<<<<< main
     pub fn take_header(&mut self) -> Option<String> {
         self.take("header").or_else(|| self.take("has_header"))
     }
@@ -42,15 +44,46 @@ impl Options {
         if self.take("encoding").is_some_and(|it| !["utf8", "utf-8"].contains(&&*it.to_lowercase()))
         {
             return Err(invalid("the only encoding is UTF-8".into()));
+||||||| base
+    /// Whether there is a `header` unless an option says.
+    pub fn csv(&mut self, header: bool) -> Result<Csv> {
+        let given = self.take("header").or_else(|| self.take("has_header"));
+        let header = given.map_or(Ok(header), |value| switch("header", &value))?;
+        if self.take("encoding").is_some_and(|it| !["utf8", "utf-8"].contains(&&*it.to_lowercase()))
+        {
+            return Err(invalid("the only encoding is UTF-8".into()));
+=======
+    /// Takes an option only if it has this value, and says whether it had.
+    pub fn take_if(&mut self, name: &str, value: &str) -> bool {
+        self.0.get(name).is_some_and(|it| it.eq_ignore_ascii_case(value))
+            && self.take(name).is_some()
+    }
+
+    /// What no option says is as in the `usual` dialect.
+    pub fn csv(&mut self, usual: Csv) -> Result<Csv> {
+        let given = self.take("header").or_else(|| self.take("has_header"));
+        let header = given.map_or(Ok(usual.header), |value| switch("header", &value))?;
+        let encoding = self.take("encoding").map(|it| encoding_named(&it)).transpose()?;
+        let delimiter = self.byte("delimiter", usual.delimiter)?;
+        let null = self.take("null").unwrap_or(usual.null);
+        let usual =
+            Csv { header, delimiter, null, encoding: encoding.unwrap_or_default(), ..usual };
+        if usual.is_text_format {
+            let is_misread = delimiter.is_ascii_alphanumeric() || b"\\.".contains(&delimiter);
+            if is_misread || usual.null.bytes().any(|it| [delimiter, b'\r', b'\n'].contains(&it)) {
+                return Err(invalid("the delimiter overlaps an escape or the NULL text".into()));
+            }
+            return Ok(usual);
+>>>>>>> growth
         }
-        let (delimiter, quote) = (self.byte("delimiter", b',')?, self.byte("quote", b'"')?);
-        let (escape, null) = (self.byte("escape", quote)?, self.take("null").unwrap_or_default());
+        let quote = self.byte("quote", b'"')?;
+        let (escape, null) = (self.byte("escape", quote)?, &usual.null);
         if delimiter == quote
             || null.bytes().any(|it| [delimiter, quote, b'\r', b'\n'].contains(&it))
         {
             return Err(invalid("the delimiter, the quote and the NULL text overlap".into()));
         }
-        Ok(Csv { header, delimiter, quote, escape, null, ..Csv::default() })
+        Ok(Csv { quote, escape, ..usual })
     }
 
     fn byte(&mut self, name: &str, default: u8) -> Result<u8> {

@@ -2,18 +2,24 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
+<<<<<<< main
 use datafusion::common::{Result, not_impl_err};
 use datafusion::datasource::{provider_as_source, source_as_provider};
+||||||| base
+use datafusion::common::{Result, not_impl_err};
+=======
+use datafusion::common::{Result, internal_err, not_impl_err};
+>>>>>>> growth
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
 use pivotwell_dialect::barrier::Auditor;
 use pivotwell_formats::scan::{PARTITION, Rules};
-use pivotwell_planner::query::ListedFile;
+use pivotwell_planner::query::TableSnapshot;
 use pivotwell_protocol::Format;
 
 use super::iceberg::Snapshot;
@@ -38,8 +44,16 @@ pub(super) const AUDITOR: Auditor = Auditor(|scan, filters| {
 #[derive(Debug)]
 pub struct PinnedTable {
     table: Arc<Table>,
+<<<<<<< main
     files: Arc<Files>,
     audit_filters: Option<Vec<Expr>>,
+||||||| base
+    files: Files,
+=======
+    files: Files,
+    /// The name of the column of positions, if it has one.
+    positions: Option<&'static str>,
+>>>>>>> growth
 }
 
 #[derive(Debug)]
@@ -51,6 +65,7 @@ enum Files {
 }
 
 impl PinnedTable {
+<<<<<<< main
     pub fn new(table: Arc<Table>, files: impl Into<Arc<Vec<ListedFile>>>) -> Self {
         let files = Files::Known(Selection { files: files.into(), ..Selection::default() });
         Self::of(table, files)
@@ -58,6 +73,14 @@ impl PinnedTable {
 
     fn of(table: Arc<Table>, files: Files) -> Self {
         Self { table, files: Arc::new(files), audit_filters: None }
+||||||| base
+    pub fn new(table: Arc<Table>, files: Vec<ListedFile>) -> Self {
+        let files = Files::Known(Selection { files: Arc::new(files), ..Selection::default() });
+        Self { table, files }
+=======
+    pub fn new(table: Arc<Table>, files: TableSnapshot) -> Self {
+        Self::of(table, Files::Known(Selection::stored(files)))
+>>>>>>> growth
     }
 
     pub(super) fn in_folder(table: Arc<Table>, lister: Lister) -> Self {
@@ -70,6 +93,32 @@ impl PinnedTable {
 
     pub(super) fn remote(table: Arc<Table>, files: RemoteFiles) -> Self {
         Self::of(table, Files::Remote(files))
+<<<<<<< main
+||||||| base
+        Self { table, files: Files::Remote(files) }
+=======
+    }
+
+    fn of(table: Arc<Table>, files: Files) -> Self {
+        Self { table, files, positions: None }
+    }
+
+    /// The same stored table, with one more column under this `name`: each row's position in the query's snapshot.
+    pub(super) fn with_positions(&self, name: &'static str) -> Result<Self> {
+        let files = match &self.files {
+            Files::Known(files) => Files::Known(files.clone()),
+            Files::Remote(files) => Files::Remote(files.clone()),
+            Files::InFolder(_) | Files::InSnapshot(..) => {
+                return internal_err!("a table is not stored");
+            }
+        };
+        Ok(Self { table: self.table.clone(), files, positions: Some(name) })
+    }
+
+    /// See [`Self::with_positions`].
+    pub fn position_column(&self) -> Option<usize> {
+        self.positions.map(|_| self.table.definition.schema.fields().len())
+>>>>>>> growth
     }
 
     /// Its files, if they were fixed when it was pinned.
@@ -184,7 +233,15 @@ impl PinnedTable {
 #[async_trait]
 impl TableProvider for PinnedTable {
     fn schema(&self) -> SchemaRef {
-        Rules::left_out(&self.table.definition.schema)
+        let own = Rules::left_out(&self.table.definition.schema);
+        let Some(name) = self.positions else {
+            return own;
+        };
+        let positions = Arc::new(Field::new(name, DataType::Int64, true));
+        Arc::new(Schema::new_with_metadata(
+            [own.fields(), &[positions][..]].concat(),
+            own.metadata().clone(),
+        ))
     }
 
     fn table_type(&self) -> TableType {

@@ -10,8 +10,14 @@
 //! - The user's expressions are evaluated only in the planning process: see [`filter`].
 //! - Lists of files stay in the coordinator, with the leases on them. A plan is made with one
 //!   stand-in for each list, and [`TableServer::restore`] puts the files in its place.
+<<<<<<< main
 //! - Tables, views and users are sent when they have changed since that process last had them, and
 //!   tables and views only when a statement names them.
+||||||| base
+//! - Tables, views and users are sent when they have changed since that process last had them.
+=======
+//! - Tables, views and the directory are sent when they have changed since that process last had them.
+>>>>>>> growth
 
 mod filter;
 mod listings;
@@ -36,7 +42,15 @@ use datafusion::sql::parser::Statement;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
+<<<<<<< main
 use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users};
+||||||| base
+use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users, Views};
+=======
+use pivotwell_catalog::{
+    Directory, DirectoryUpdate, Layout, MapUpdate, QueryFilter, Table, TableDefinition, View, Views,
+};
+>>>>>>> growth
 use pivotwell_dialect::{CATALOG, SCHEMA, TableKeys, to_error};
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::Query;
@@ -46,9 +60,15 @@ use serde::{Deserialize, Serialize};
 
 use self::filter::Filter;
 pub use self::listings::Listings;
+<<<<<<< main
 pub use self::server::{Sent, TableServer};
 use self::views::KnownViews;
 pub use self::views::{ViewOutline, ViewOutlines};
+||||||| base
+pub use self::server::{Sent, TableServer};
+=======
+pub use self::server::{Dependencies, Sent, TableServer};
+>>>>>>> growth
 use self::wanted::Wanted;
 use super::growth::can_grow;
 use super::listing::Columns;
@@ -65,18 +85,26 @@ pub enum Question {
     Pin(Vec<String>),
     /// Those that `COPY … FROM` reads.
     PinFiles(TableDefinition),
-    /// What has changed since, and whether the tables that were pinned last still have their names.
+    /// The same, for the files that the client has sent.
+    PinUploaded(TableDefinition),
+    /// What has changed since.
     Changes,
     Select(Vec<Scans>),
     Grow(Vec<String>),
     /// The same, but for those that have been selected from.
     GrowUnlisted(Vec<String>),
-    Exists(String),
     Stored(String),
+<<<<<<< main
     Grantable,
     Outlines,
     View(String),
     ViewOutlines,
+||||||| base
+    Grantable,
+    Outlines,
+=======
+    Outlines(Vec<String>),
+>>>>>>> growth
     SystemSchemas,
     SystemPage(String, QueryFilter),
     /// Answers [`Reply::Evaluate`].
@@ -100,15 +128,24 @@ pub enum Reply {
 /// What has changed in the catalog since the process's last statement.
 #[derive(Serialize, Deserialize)]
 pub struct Changes {
+<<<<<<< main
     forget_views: bool,
     changed_in_transaction: BTreeSet<String>,
     users: Option<Arc<Users>>,
+||||||| base
+    views: Option<Arc<Views>>,
+    users: Option<Arc<Users>>,
+=======
+    views: Option<MapUpdate<String, View>>,
+    directory: Option<Box<DirectoryUpdate>>,
+>>>>>>> growth
     forget_tables: bool,
 }
 
 /// What `pg_catalog` shows of a table.
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
+    pub id: i64,
     pub name: String,
     #[serde(with = "encoding::schema")]
     pub schema: SchemaRef,
@@ -119,7 +156,7 @@ pub struct Outline {
 }
 
 /// A [`Lowered`] query on its way to the coordinator.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SentQuery {
     query: Query,
     program: Bytes,
@@ -145,6 +182,7 @@ struct Pin {
 }
 
 /// The files of a pinned table, which the coordinator holds.
+#[derive(Clone)]
 pub(super) struct RemoteFiles {
     tables: RemoteTables,
     number: usize,
@@ -161,18 +199,33 @@ struct Shared {
     link: Link<Question, Reply>,
     base: SessionState,
     system: OnceLock<Arc<dyn SchemaProvider>>,
+<<<<<<< main
     views: Mutex<KnownViews>,
     changed_in_transaction: Mutex<BTreeSet<String>>,
     users: Mutex<Option<Arc<Users>>>,
+||||||| base
+    views: Mutex<Option<Arc<Views>>>,
+    users: Mutex<Option<Arc<Users>>>,
+=======
+    views: Mutex<Option<Arc<Views>>>,
+    directory: Mutex<Option<Arc<Directory>>>,
+>>>>>>> growth
     tables: Mutex<HashMap<String, Arc<Table>>>,
     times_grown: AtomicU64,
 }
 
 impl RemoteTables {
     pub fn new(link: Link<Question, Reply>, base: SessionState) -> Self {
+<<<<<<< main
         let (system, views, changed_in_transaction, users, tables, times_grown) =
             Default::default();
+||||||| base
+        let (system, views, users, tables, times_grown) = Default::default();
+=======
+        let (system, views, directory, tables, times_grown) = Default::default();
+>>>>>>> growth
         let base = super::with_generator(base);
+<<<<<<< main
         Self(Arc::new(Shared {
             link,
             base,
@@ -183,6 +236,11 @@ impl RemoteTables {
             tables,
             times_grown,
         }))
+||||||| base
+        Self(Arc::new(Shared { link, base, system, views, users, tables, times_grown }))
+=======
+        Self(Arc::new(Shared { link, base, system, views, directory, tables, times_grown }))
+>>>>>>> growth
     }
 
     /// Begins a statement.
@@ -191,15 +249,35 @@ impl RemoteTables {
         self.0.times_grown.store(0, Relaxed);
     }
 
+<<<<<<< main
     /// Takes up the views and the users as they are now. `None` if nothing has changed. Otherwise it
     /// says whether the tables that were pinned last still have their names.
     pub fn look_again(&self) -> Result<Option<bool>> {
         let (changes, are_current): (Changes, bool) = self.ask(Question::Changes)?;
         let has_changed = changes.forget_views || changes.users.is_some();
+||||||| base
+    /// Takes up the views and the users as they are now. `None` if they have not changed. Otherwise it
+    /// says whether the tables that were pinned last still have their names.
+    pub fn look_again(&self) -> Result<Option<bool>> {
+        let (changes, are_current): (Changes, bool) = self.ask(Question::Changes)?;
+        let has_changed = changes.views.is_some() || changes.users.is_some();
+=======
+    /// Takes up the views and the directory as they are now, and says whether they have changed.
+    pub fn look_again(&self) -> Result<bool> {
+        let changes: Changes = self.ask(Question::Changes)?;
+        let has_changed = changes.views.is_some() || changes.directory.is_some();
+>>>>>>> growth
         self.apply(changes);
+<<<<<<< main
         Ok((has_changed || !are_current).then_some(are_current))
+||||||| base
+        Ok(has_changed.then_some(are_current))
+=======
+        Ok(has_changed)
+>>>>>>> growth
     }
 
+<<<<<<< main
     fn apply(&self, changes: Changes) {
         let Changes { forget_views, changed_in_transaction, users, forget_tables } = changes;
         if forget_views {
@@ -207,24 +285,48 @@ impl RemoteTables {
         }
         *self.0.changed_in_transaction.lock() = changed_in_transaction;
         users.map(|users| self.0.users.lock().replace(users));
+||||||| base
+    fn apply(&self, Changes { views, users, forget_tables }: Changes) {
+        views.map(|views| self.0.views.lock().replace(views));
+        users.map(|users| self.0.users.lock().replace(users));
+=======
+    fn apply(&self, Changes { views, directory, forget_tables }: Changes) {
+        if let Some(update) = views {
+            update.apply_to(Arc::make_mut(self.0.views.lock().get_or_insert_default()));
+        }
+        if let Some(update) = directory {
+            update.apply_to(Arc::make_mut(self.0.directory.lock().get_or_insert_default()));
+        }
+>>>>>>> growth
         self.0.tables.lock().retain(|_, _| !forget_tables);
+    }
+
+<<<<<<< main
+    /// Without their secrets.
+    pub fn users(&self) -> Result<Arc<Users>> {
+        self.0.users.lock().clone().ok_or_else(|| Error::internal("the users were not sent"))
+||||||| base
+    pub fn views(&self) -> Result<Arc<Views>> {
+        self.0.views.lock().clone().ok_or_else(|| Error::internal("the views were not sent"))
     }
 
     /// Without their secrets.
     pub fn users(&self) -> Result<Arc<Users>> {
         self.0.users.lock().clone().ok_or_else(|| Error::internal("the users were not sent"))
+=======
+    pub fn views(&self) -> Result<Arc<Views>> {
+        self.0.views.lock().clone().ok_or_else(|| Error::internal("the views were not sent"))
     }
 
-    pub fn grantable(&self) -> Result<Vec<String>> {
-        self.ask(Question::Grantable)
+    /// Without the users' secrets.
+    pub fn directory(&self) -> Result<Arc<Directory>> {
+        self.0.directory.lock().clone().ok_or_else(|| Error::internal("no directory was sent"))
+>>>>>>> growth
     }
 
-    pub fn exists(&self, table: &str) -> Result<bool> {
-        self.ask(Question::Exists(table.into()))
-    }
-
-    pub fn outlines(&self) -> Result<Vec<Outline>> {
-        self.ask(Question::Outlines)
+    /// Names that are no tables are passed over.
+    pub fn outlines(&self, tables: Vec<String>) -> Result<Vec<Outline>> {
+        self.ask(Question::Outlines(tables))
     }
 
     /// A table that can be written to. It comes without statistics.
@@ -237,16 +339,20 @@ impl RemoteTables {
         self.0.times_grown.load(Relaxed)
     }
 
-    /// Has the new files of the tables in `statements` looked at.
-    pub fn look_for_columns(&self, statements: &[Statement]) -> Result<()> {
-        self.ask(Question::Grow(self.names_in(statements).unwrap_or_default()))
+    /// Has the new files of these `tables` looked at.
+    pub fn look_for_columns(&self, tables: &[(String, i64)]) -> Result<()> {
+        self.ask(Question::Grow(tables.iter().map(|it| it.0.clone()).collect()))
     }
 
     /// Only those of the pinned tables in which a new column would change what `statements` mean.
     /// A scan has looked at the files that matter, unless a missing type has decided which those are.
-    pub fn look_for_wanted_columns(&self, statements: &[Statement]) -> Result<()> {
+    pub fn look_for_wanted_columns(
+        &self,
+        tables: &[(String, i64)],
+        statements: &[Statement],
+    ) -> Result<()> {
         let (wanted, mut untyped, mut others) = (Wanted::by(statements), Vec::new(), Vec::new());
-        for name in self.names_in(statements)? {
+        for (name, _) in tables.iter().cloned() {
             let table = self.0.tables.lock().get(&name).cloned();
             match table.as_ref().map(|it| &it.definition).filter(|it| can_grow(it)) {
                 Some(table) if wanted.names_untyped(&table.schema) => untyped.push(name),
@@ -260,6 +366,7 @@ impl RemoteTables {
         if others.is_empty() { Ok(()) } else { self.ask(Question::GrowUnlisted(others)) }
     }
 
+<<<<<<< main
     /// The `columns` of a pinned table. Those that are text only for want of values have no type.
     pub fn with_untyped_as_null(&self, table: &str, columns: &Schema) -> Schema {
         let table = self.0.tables.lock().get(table).cloned();
@@ -278,6 +385,14 @@ impl RemoteTables {
         names.flatten_ok().process_results(|names| names.unique().collect())
     }
 
+||||||| base
+    fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {
+        let names = statements.iter().map(|it| super::names_in(&self.0.base, it));
+        names.flatten_ok().process_results(|names| names.unique().collect())
+    }
+
+=======
+>>>>>>> growth
     pub fn system_schema(&self) -> Result<Arc<dyn SchemaProvider>> {
         if let Some(schema) = self.0.system.get() {
             return Ok(schema.clone());
@@ -291,37 +406,71 @@ impl RemoteTables {
         Ok(page.into_iter().map(|batch| batch.0).collect())
     }
 
-    /// The state in which to plan `statements` for one run, with the tables that they name pinned.
-    pub fn state_for(&self, statements: &[Statement]) -> Result<SessionState> {
-        let (names, public) = (self.names_in(statements)?, MemorySchemaProvider::new());
+    /// The state in which to plan `statements` for one run. It has only these `tables`, pinned, each
+    /// given by its full name and its id. `None` if one of the names has come to mean something else.
+    pub fn state_for(
+        &self,
+        tables: &[(String, i64)],
+        statements: &[Statement],
+    ) -> Result<Option<SessionState>> {
+        let (names, public) =
+            (tables.iter().map(|it| it.0.clone()).collect_vec(), MemorySchemaProvider::new());
         let pins: Vec<Pin> =
             if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
         let keyed = pins.iter().filter(|pin| !pin.keys.is_empty());
+<<<<<<< main
         let doubted = pins.iter().filter(|pin| pin.are_keys_in_doubt);
         let keys = TableKeys {
             declared: keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect(),
             in_doubt: doubted.map(|pin| pin.name.clone()).collect(),
         };
         let wanted = Wanted::by(statements);
+||||||| base
+        let keys = TableKeys(keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect());
+        let wanted = Wanted::by(statements);
+=======
+        let keys = TableKeys(keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect());
+        let (wanted, mut are_same) = (Wanted::by(statements), pins.len() == tables.len());
+>>>>>>> growth
         for pin in pins {
-            public
-                .register_table(pin.name.clone(), self.pinned(pin, &wanted)?)
-                .map_err(to_error)?;
+            let (name, pinned) = (pin.name.clone(), self.pinned(pin, &wanted)?);
+            are_same &= tables.contains(&(name.clone(), pinned.table().id));
+            public.register_table(name, pinned).map_err(to_error)?;
         }
+        let mut state = self.state_with(public)?;
+        keys.make_known(&mut state);
+        Ok(are_same.then_some(state))
+    }
+
+    pub fn state_without_tables(&self) -> Result<SessionState> {
+        self.state_with(MemorySchemaProvider::new())
+    }
+
+    fn state_with(&self, public: MemorySchemaProvider) -> Result<SessionState> {
         let (database, databases) =
             (MemoryCatalogProvider::new(), MemoryCatalogProviderList::new());
         database.register_schema(SCHEMA, Arc::new(public)).map_err(to_error)?;
         database.register_schema(system::SYSTEM, self.system_schema()?).map_err(to_error)?;
         databases.register_catalog(CATALOG.into(), Arc::new(database));
         let mut state = self.0.base.clone();
+<<<<<<< main
         keys.make_known(&mut state);
         state.config_mut().set_extension(Arc::new(super::pinned::AUDITOR));
+||||||| base
+        keys.make_known(&mut state);
+=======
+>>>>>>> growth
         state.register_catalog_list(Arc::new(databases));
         Ok(state)
     }
 
-    pub(super) fn pin_files(&self, definition: TableDefinition) -> Result<Arc<PinnedTable>> {
-        self.pinned(self.ask(Question::PinFiles(definition))?, &Wanted::default())
+    pub(super) fn pin_files(
+        &self,
+        definition: TableDefinition,
+        is_uploaded: bool,
+    ) -> Result<Arc<PinnedTable>> {
+        let question = if is_uploaded { Question::PinUploaded } else { Question::PinFiles };
+        self.pinned(self.ask(question(definition))?, &Wanted::default())
     }
 
     fn pinned(&self, pin: Pin, wanted: &Wanted) -> Result<Arc<PinnedTable>> {

@@ -5,12 +5,17 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::LogicalPlanBuilder;
+use datafusion::logical_expr::{LogicalPlanBuilder, ident};
 use futures::future::BoxFuture;
-use pivotwell_catalog::{Layout, Statistics, Table, Written};
+use itertools::izip;
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use pivotwell_catalog::{Layout, Statistics, Table, TableDefinition, Written, row_conflict};
 use pivotwell_dialect::to_error;
-use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{Bytes, Error, FileId, Result, Rows, SqlState, WrittenFile};
+use pivotwell_planner::query::TableSnapshot;
+use pivotwell_protocol::{Bytes, Error, FieldId, FileId, Result, Rows, SqlState};
+use pivotwell_snapshot::{
+    Deletions, FileEntry, RowsByFile, SnapshotName, UNCOMMITTED, WrittenFile,
+};
 
 use super::{PinnedTable, Tables};
 use crate::lower::{Lowered, lower};
@@ -18,8 +23,16 @@ use crate::statistics;
 
 /// What knows the files of stored tables, and who holds them.
 pub trait StoredFiles: Send + Sync {
+<<<<<<< main
     /// The files of each table, all as of one moment. None is deleted while any is held.
     fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Arc<Vec<ListedFile>>>>>;
+||||||| base
+    /// The files of each table, all as of one moment. None is deleted while any is held.
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>>;
+=======
+    /// The files of each table, all as of one moment. None is deleted while its snapshot is held.
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<TableSnapshot>>>;
+>>>>>>> growth
 
     /// Fails if stored tables must not be touched.
     fn check(&self) -> BoxFuture<'_, Result<()>>;
@@ -39,6 +52,8 @@ pub struct FileCounts {
     /// Of a stored table: how many copies each file should have, and the size of one of each.
     pub copies: Option<u64>,
     pub bytes: Option<Bytes>,
+    /// Of a table with `CLUSTER BY`.
+    pub unsorted_rows: Option<Rows>,
 }
 
 pub type LeftOut = HashSet<FileId>;
@@ -83,7 +98,13 @@ impl Tables {
     }
 
     /// Of each table, the committed files and then the transaction's own.
+<<<<<<< main
     async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<Arc<Vec<ListedFile>>>> {
+||||||| base
+    async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
+=======
+    pub(super) async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<TableSnapshot>> {
+>>>>>>> growth
         if tables.is_empty() {
             return Ok(Vec::new());
         }
@@ -92,6 +113,7 @@ impl Tables {
         let committed = tables.iter().zip(&own).filter(|(_, own)| own.layout.is_none());
         let committed = committed.map(|(table, _)| table.clone()).collect();
         let mut committed = self.stored()?.pin(committed).await?.into_iter();
+<<<<<<< main
         let files = own.iter().map(|own| {
             let committed = own.layout.is_none().then(|| committed.next()).flatten();
             let mut files = committed.unwrap_or_default();
@@ -100,8 +122,60 @@ impl Tables {
                 Arc::make_mut(&mut files).extend(own.files.iter().map(|it| listed(it, &mut next)));
             }
             files
+||||||| base
+        let files = own.iter().map(|own| {
+            let committed = own.layout.is_none().then(|| committed.next()).flatten();
+            committed.into_iter().flatten().chain(own.files.iter().map(listed)).collect()
+=======
+        let files = tables.iter().zip(&own).map(|(table, own)| {
+            let before = match &own.layout {
+                Some(new) => {
+                    let fields = new.fields.by_zone_key(&table.definition.schema);
+                    TableSnapshot::inline(Default::default(), fields)
+                }
+                None => committed.next().unwrap_or_default(),
+            };
+            let entries = self.own_entries(&before, own)?;
+            Ok(before.with_own(entries))
+>>>>>>> growth
         });
-        Ok(files.collect())
+        files.collect()
+    }
+
+    /// The entries of the files that the transaction has added, or has deleted rows from.
+    ///
+    /// It fails if another has since changed one of those rows. The transaction can then not commit, and
+    /// would see two versions of the row.
+    fn own_entries(&self, committed: &TableSnapshot, own: &Written) -> Result<Vec<Arc<FileEntry>>> {
+        let added =
+            izip!(&own.files, 0..).map(|(it, at)| (it.stored_id(), it.uncommitted_entry(at)));
+        let mut entries = BTreeMap::from_iter(added);
+        let is_there =
+            |id| entries.contains_key(&Some(id)) || self.entry_in(committed, id).is_some();
+        let (unmoved, moved): (RowsByFile, _) =
+            RowsByFile::clone(&own.deleted).into_iter().partition(|(id, _)| is_there(*id));
+        let revision = match committed.name() {
+            SnapshotName::Stored { revision, .. } => *revision,
+            _ => 0,
+        };
+        let moved = self.0.catalog.manifest_store().locate_rows(moved, revision)?.all_found()?;
+        for (id, rows) in unmoved.into_iter().chain(moved) {
+            let entry = entries.remove(&Some(id)).or_else(|| self.entry_in(committed, id).cloned());
+            let mut entry = entry.ok_or_else(row_conflict)?;
+            let deleted = entry.deleted_positions()?;
+            if !deleted.is_disjoint(&rows) {
+                return Err(row_conflict());
+            }
+            Arc::make_mut(&mut entry).deleted = Deletions::of(&(deleted | rows));
+            entries.insert(Some(id), entry);
+        }
+        Ok(entries.into_values().collect())
+    }
+
+    /// The entry of a committed file, if `snapshot` has it.
+    fn entry_in<'a>(&self, snapshot: &'a TableSnapshot, id: FileId) -> Option<&'a Arc<FileEntry>> {
+        let key = self.0.catalog.manifest_store().last_read().files.get(id)?.entry.key();
+        snapshot.files().get(key).filter(|entry| entry.stored_id() == Some(id))
     }
 
     /// It may wait for the catalog.
@@ -118,6 +192,7 @@ impl Tables {
 
     /// A query for all rows of these files of a stored table. It fails if the table lacks one.
     pub async fn rows_of(&self, table: Arc<Table>, wanted: &[FileId]) -> Result<Lowered> {
+<<<<<<< main
         let all = self.files_of(std::slice::from_ref(&table)).await?.pop().unwrap_or_default();
         let is_wanted =
             |it: &&ListedFile| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id));
@@ -128,12 +203,62 @@ impl Tables {
                 "the table has other files now",
             ));
         }
+||||||| base
+        let mut files = self.files_of(std::slice::from_ref(&table)).await?.concat();
+        files.retain(|it| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id)));
+        if files.len() != wanted.len() {
+            return Err(Error::new(
+                SqlState::SERIALIZATION_FAILURE,
+                "the table has other files now",
+            ));
+        }
+=======
+        let files = self.only_files(&table, wanted).await?;
+>>>>>>> growth
         let source = provider_as_source(Arc::new(PinnedTable::new(table, files)));
         let plan = LogicalPlanBuilder::scan("files", source, None).and_then(|it| it.build());
         lower(&plan.map_err(to_error)?, &self.0.base).await
     }
+
+    pub(super) async fn only_files(
+        &self,
+        table: &Arc<Table>,
+        wanted: &[FileId],
+    ) -> Result<TableSnapshot> {
+        let all = self.files_of(std::slice::from_ref(table)).await?.remove(0);
+        let found = wanted.iter().map(|&id| {
+            let own = || all.files().added_since(UNCOMMITTED).find(|it| it.stored_id() == Some(id));
+            self.entry_in(&all, id).or_else(own).cloned()
+        });
+        let found = found.collect::<Option<_>>().ok_or_else(|| {
+            Error::new(SqlState::SERIALIZATION_FAILURE, "the table has other files now")
+        })?;
+        Ok(all.with_files(found))
+    }
+
+    /// A query for all rows of `files`, which are in no table yet, in the order of the column `key`.
+    pub async fn sorted_rows_of(
+        &self,
+        definition: TableDefinition,
+        layout: &Layout,
+        files: Vec<WrittenFile>,
+        key: FieldId,
+    ) -> Result<Lowered> {
+        let (schema, files) = (&definition.schema, Vec::from_iter(files.into_iter().map(Arc::new)));
+        let key = layout.fields.ids().zip(schema.fields()).find(|(id, _)| *id == key);
+        let key = ident(key.ok_or_else(|| Error::internal("strays have no such column"))?.1.name());
+        let entries = izip!(&files, 0..).map(|(file, at)| file.uncommitted_entry(at)).collect();
+        let snapshot = TableSnapshot::inline(entries, layout.fields.by_zone_key(schema));
+        let statistics = grown(&Statistics::default(), schema, &files, Rows(0));
+        let table = Arc::new(Table { id: 0, definition, statistics, analyzed_at: None });
+        let source = provider_as_source(Arc::new(PinnedTable::new(table, snapshot)));
+        let plan = LogicalPlanBuilder::scan("files", source, None);
+        let plan = plan.and_then(|scan| scan.sort([key.sort(true, false)])?.build());
+        lower(&plan.map_err(to_error)?, &self.0.base).await
+    }
 }
 
+<<<<<<< main
 /// Its rows are numbered from `next`, as they will be once it has committed. A seeded sample goes by that.
 fn listed(written: &WrittenFile, next: &mut u64) -> ListedFile {
     let WrittenFile { mut file, row_groups, zones, .. } = written.clone();
@@ -145,17 +270,39 @@ fn listed(written: &WrittenFile, next: &mut u64) -> ListedFile {
 }
 
 /// The schema of a table's files. It says which columns take no NULL.
+||||||| base
+fn listed(written: &Arc<WrittenFile>) -> ListedFile {
+    let WrittenFile { file, row_groups, zones, .. } = WrittenFile::clone(written);
+    ListedFile { file: Arc::new(file), row_groups, zones }
+}
+
+/// The schema of a table's files. It says which columns take no NULL.
+=======
+/// The schema of a table's files. It gives each column its id, and says which take no NULL.
+>>>>>>> growth
 pub fn file_schema(table: &Schema, layout: &Layout) -> SchemaRef {
-    let fields = table.fields().iter().zip(&layout.rules);
-    let fields = fields.map(|(field, rule)| Field::clone(field).with_nullable(!rule.required));
+    let mut ids =
+        layout.fields.ids().map(|id| (PARQUET_FIELD_ID_META_KEY.into(), id.0.to_string()));
+    let fields = table.fields().iter().zip(&layout.rules).map(|(field, rule)| {
+        let mut field = Field::clone(field).with_nullable(!rule.required);
+        field.metadata_mut().extend(ids.next());
+        field
+    });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
-/// A table's statistics, once `files` are part of it. What `ANALYZE` found is kept, and scaled.
-pub fn grown(before: &Statistics, schema: &Schema, files: &[Arc<WrittenFile>]) -> Statistics {
+/// A table's statistics, once `files` are part of it and some rows are `deleted`.
+/// What `ANALYZE` found is kept, and scaled.
+pub fn grown(
+    before: &Statistics,
+    schema: &Schema,
+    files: &[Arc<WrittenFile>],
+    deleted: Rows,
+) -> Statistics {
     let rows: Rows = files.iter().map(|it| it.rows()).sum();
     if before.rows.0 > 0 {
-        return statistics::resize(before, Some(Rows(before.rows.0.saturating_add(rows.0))), None);
+        let after = before.rows.0.saturating_add(rows.0).saturating_sub(deleted.0);
+        return statistics::resize(before, Some(Rows(after)), None);
     }
     let of_column =
         |column| files.iter().filter_map(|it| it.value_bytes.get(column).copied()).sum();

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement;
@@ -12,11 +11,16 @@ use datafusion::sql::sqlparser::ast;
 use parquet::arrow::ArrowWriter;
 use pivotwell_catalog::Catalog;
 use pivotwell_dialect::{parse, session_state, to_error};
-use pivotwell_planner::query::ListedFile;
+use pivotwell_planner::query::TableSnapshot;
 use pivotwell_protocol::Result;
 
 use super::listing::Columns;
 use super::{PinnedTable, Tables};
+use crate::system::SYSTEM;
+
+fn tester() -> pivotwell_catalog::Actor {
+    pivotwell_protocol::Identity::trusted("tester").into()
+}
 
 pub struct Site {
     pub tables: Tables,
@@ -61,13 +65,22 @@ impl Site {
     pub async fn define(&self, sql: &str) -> Result<()> {
         match parse(sql)?.remove(0) {
             Statement::Statement(statement) => match *statement {
-                ast::Statement::AlterTable(alter) => self.tables.alter(&alter).await,
+                ast::Statement::AlterTable(alter) => self.tables.alter(&alter, &tester()).await,
                 ast::Statement::Drop { names, if_exists, .. } => {
-                    self.tables.drop(&names, if_exists).await
+                    let directory = self.tables.catalog().directory()?;
+                    let (who, name) =
+                        (directory.principal(&tester())?, super::written_name(&names[0])?);
+                    self.tables
+                        .drop(vec![directory.place(&who, &name, false)?.to_string()], if_exists)
+                        .await
                 }
                 other => panic!("{other} defines nothing"),
             },
-            create => self.tables.create_external(self.tables.survey_external(create).await?).await,
+            create => {
+                self.tables
+                    .create_external(self.tables.survey_external(create, &tester()).await?)
+                    .await
+            }
         }
     }
 
@@ -90,26 +103,25 @@ impl Site {
             panic!("ANALYZE is a standard statement")
         };
         let ast::Statement::Analyze(analyze) = *parsed else { panic!("{parsed} is not ANALYZE") };
-        self.tables.analyze(&analyze, run).await.unwrap();
+        let tables = self.tables.to_analyze(&analyze, &tester()).unwrap();
+        self.tables.analyze(tables, &[], run).await.unwrap();
     }
 
     /// The table as a query that starts now sees it.
     pub async fn pin(&self, name: &str) -> Result<Arc<PinnedTable>> {
-        let sql = format!("SELECT 1 WHERE EXISTS (SELECT * FROM {name})");
-        let state = self.tables.state_for(&parse(&sql)?.remove(0)).await?;
-        let table: Arc<dyn TableProvider> =
-            state.schema_for_ref(name).unwrap().table(name).await.unwrap().unwrap();
-        Ok(Arc::downcast(table).unwrap())
+        Ok(Arc::new(self.tables.pin_named(&[name.into()]).await?.remove(0)))
     }
 
     /// The files that a scan of all of the table reads.
-    pub async fn files(&self, name: &str) -> Result<Arc<Vec<ListedFile>>> {
+    pub async fn files(&self, name: &str) -> Result<TableSnapshot> {
         Ok(self.pin(name).await?.select(&[&[]], Columns::Known).await?.remove(0).files)
     }
 
     /// The answer to a query that needs no worker, one line a row.
     pub async fn ask(&self, sql: &str) -> Vec<String> {
-        let state = self.tables.state_for(&parse(sql).unwrap().remove(0)).await.unwrap();
+        let state = (*self.tables.0.base).clone();
+        let database = state.catalog_list().catalog(pivotwell_dialect::CATALOG).unwrap();
+        database.register_schema(SYSTEM, self.tables.schema_named(SYSTEM).unwrap()).unwrap();
         let answer = SessionContext::new_with_state(state).sql(sql).await.unwrap();
         let mut csv = arrow::csv::WriterBuilder::new().with_header(false).build(Vec::new());
         answer.collect().await.unwrap().iter().for_each(|batch| csv.write(batch).unwrap());

@@ -4,7 +4,7 @@ use arrow::array::*;
 use arrow::datatypes::{DataType, Int32Type};
 use datafusion::catalog::TableProvider;
 use datafusion::common::ScalarValue;
-use pivotwell_planner::query::ListedFile;
+use pivotwell_planner::query::TableSnapshot;
 use pivotwell_protocol::{Bytes, Rows};
 
 use super::testing::Site;
@@ -14,9 +14,8 @@ fn ids(count: i32) -> Vec<(&'static str, ArrayRef)> {
     vec![("id", Arc::new(Int32Array::from_iter_values(0..count)))]
 }
 
-fn rows_by_file(files: &[ListedFile]) -> Vec<u64> {
-    let rows = files.iter().map(|it| it.row_groups.iter().map(|(rows, _)| rows.0).sum());
-    rows.collect()
+fn rows_by_file(snapshot: &TableSnapshot) -> Vec<u64> {
+    snapshot.files().iter().map(|entry| entry.rows().0).collect()
 }
 
 #[track_caller]
@@ -59,8 +58,24 @@ async fn each_query_sees_the_files_as_they_are_and_keeps_them() {
     site.write("data/t/c.parquet", ids(3));
     let after = site.files("t").await.unwrap();
     assert_eq!((rows_by_file(&before), rows_by_file(&after)), (vec![1, 2], vec![1, 20, 3]));
-    let footer_was_reused = Arc::ptr_eq(&before[0].file, &after[0].file);
+    let [old, new] =
+        [&before, &after].map(|it| it.files().iter().next().unwrap().listed().unwrap());
+    let footer_was_reused = Arc::ptr_eq(old, new);
     assert!(footer_was_reused);
+}
+
+#[tokio::test]
+async fn queries_share_one_tree_until_a_file_changes() {
+    let site = Site::new();
+    site.write("data/t/a.parquet", ids(1));
+    site.create("t", "data/t").await.unwrap();
+    let first = site.files("t").await.unwrap();
+    let is_shared = async || {
+        std::ptr::eq(site.files("t").await.unwrap().files().summary(), first.files().summary())
+    };
+    assert!(is_shared().await);
+    site.write("data/t/a.parquet", ids(2));
+    assert!(!is_shared().await);
 }
 
 #[tokio::test]

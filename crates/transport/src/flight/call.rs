@@ -3,24 +3,31 @@
 //! If a way fails, the same request is sent over another. The frames that the caller already has are
 //! left out, once their checksums have shown that the second reply begins as the first did. So the
 //! caller sees one reply, which it verifies as if it had come directly.
+//!
+//! A [shared](super::shared) reply has more ways, which come first: this worker's own copy, and then each
+//! ancestor on its route.
 
 use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use pivotwell_exchange::Frame;
+use pivotwell_protocol::{QueryId, Route, Waypoint};
 
 use super::client::{Client, Hop, OnSilence, Trouble};
 use super::detours::Way;
+use super::shared::{End, Follower};
 use super::{QueryTraffic, Wanted};
 
 const MOST_TRIES: u32 = 6;
+/// The pause before a holder that is awaited is called again.
+const TIME_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 
 /// Why a call has no whole reply.
-#[derive(Debug, derive_more::Display)]
+#[derive(Clone, Debug, derive_more::Display)]
 pub(super) enum NoReply {
     /// The holder refuses, or no node that was asked can reach it.
     Holder(String),
@@ -31,9 +38,15 @@ pub(super) enum NoReply {
 }
 
 pub(super) struct Call {
-    client: Client,
+    pub client: Client,
     holder: String,
-    ticket: Bytes,
+    pub ticket: Bytes,
+    pub follower: Option<Follower>,
+    /// Those that have not failed it yet, the nearest first.
+    ancestors: Route,
+    /// It asks a coordinator for a manifest, and the link to a coordinator has no detours. Or it reads a
+    /// stored file along a route, and its caller will ask again without one.
+    has_no_detours: bool,
     /// The node that it goes through.
     via: Option<String>,
     /// The reply that is arriving, and how much of it has.
@@ -44,6 +57,7 @@ pub(super) struct Call {
     /// Detours that have failed it, or had no room for it.
     avoid: Vec<String>,
     /// Of a call that reads a query's outputs.
+    query: Option<QueryId>,
     traffic: Option<Arc<QueryTraffic>>,
 }
 
@@ -54,40 +68,120 @@ struct Prefix {
     notes: DefaultHasher,
 }
 
+impl Prefix {
+    fn add(&mut self, frame: &Frame) {
+        self.frames += 1;
+        self.notes.write(&frame.note);
+    }
+}
+
 impl Call {
-    pub fn frames(
+    pub fn new(
         client: Client,
         holder: &str,
         ticket: Bytes,
-        traffic: Option<Arc<QueryTraffic>>,
-    ) -> BoxStream<'static, Result<Frame, NoReply>> {
-        traffic.iter().for_each(|traffic| traffic.note_peer(holder));
-        let (via, holder) = (client.detour_to(holder), holder.to_owned());
-        let (hop, delivered, tries, direct_failures, avoid) = Default::default();
-        let call = Self {
+        query: Option<QueryId>,
+        route: &[Waypoint],
+    ) -> Self {
+        let ancestors = route.iter().skip(1).take_while(|it| it.address != holder);
+        let mut call = Self {
+            ancestors: ancestors.filter(|it| !client.is_doubted(&it.address)).cloned().collect(),
+            has_no_detours: query.is_none() && !route.is_empty(),
+            via: client.detour_to(holder),
+            traffic: query.map(|query| client.traffic.of(query)),
+            holder: holder.to_owned(),
             client,
-            holder,
             ticket,
-            via,
-            hop,
-            delivered,
-            tries,
-            direct_failures,
-            avoid,
-            traffic,
+            query,
+            follower: None,
+            hop: None,
+            delivered: Prefix::default(),
+            tries: 0,
+            direct_failures: 0,
+            avoid: Vec::new(),
         };
-        stream::try_unfold(call, async |mut call| Ok(call.next().await?.map(|it| (it, call))))
+        let sharing = call.client.shared.as_ref().zip(route.first());
+        call.follower = sharing.and_then(|(shared, own)| shared.follow(&call, own.place));
+        call
+    }
+
+    /// The same call from its beginning, without this worker's own copy.
+    pub fn again(&self) -> Self {
+        let plain =
+            Self::new(self.client.clone(), &self.holder, self.ticket.clone(), self.query, &[]);
+        Self { ancestors: self.ancestors.clone(), has_no_detours: self.has_no_detours, ..plain }
+    }
+
+    pub fn frames(self) -> BoxStream<'static, Result<Frame, NoReply>> {
+        stream::try_unfold(self, async |mut call| Ok(call.next().await?.map(|it| (it, call))))
             .boxed()
     }
 
-    async fn next(&mut self) -> Result<Option<Frame>, NoReply> {
+    pub async fn next(&mut self) -> Result<Option<Frame>, NoReply> {
+        if let Some(follower) = &mut self.follower {
+            match follower.next().await {
+                Ok(frame) => {
+                    self.delivered.add(&frame);
+                    return Ok(Some(frame));
+                }
+                Err(End::Whole) => return Ok(None),
+                Err(End::Failed(no_reply)) => return Err(no_reply),
+                Err(End::NoRoom) => self.follower = None,
+            }
+        }
         loop {
             match self.next_on_this_way().await {
                 Ok(frame) => return Ok(frame),
+                Err(_) if !self.ancestors.is_empty() => {
+                    self.hop = None;
+                    self.ancestors.remove(0);
+                }
+                Err(trouble) if self.has_no_detours => {
+                    return Err(NoReply::Interrupted(trouble.to_string()));
+                }
                 Err(trouble) => {
                     self.hop = None;
-                    self.via = self.another_way(trouble).await?;
+                    let is_final = matches!(trouble, Trouble::Refused(_) | Trouble::Differs);
+                    self.via = match self.another_way(trouble).await {
+                        Err(_) if !is_final && self.awaits_holder() => self.begin_round().await,
+                        way => way?,
+                    };
                 }
+            }
+        }
+    }
+
+    /// A stored file has other copies, so only a query's outputs are waited for.
+    fn awaits_holder(&self) -> bool {
+        self.traffic.is_some() && self.client.is_awaited(&self.holder)
+    }
+
+    /// Forgets the ways that have failed, and returns the first one to try again.
+    async fn begin_round(&mut self) -> Option<String> {
+        (self.tries, self.direct_failures, self.avoid) = Default::default();
+        let pause = {
+            let _runtime = self.client.sockets.enter();
+            tokio::time::sleep(TIME_BETWEEN_ROUNDS)
+        };
+        pause.await;
+        self.client.detour_to(&self.holder)
+    }
+
+    async fn open_hop(&mut self) -> Result<Hop, Trouble> {
+        let (holder, ticket) = (self.holder.clone(), self.ticket.clone());
+        let parent = self.ancestors.first().map(|it| it.address.as_str());
+        self.traffic.iter().for_each(|traffic| traffic.note_peer(parent.unwrap_or(&holder)));
+        match (parent, &self.via) {
+            (Some(parent), _) => {
+                let (query, route) = (self.query, self.ancestors.clone());
+                let ticket = Wanted::Shared { holder, ticket, query, route }.encode();
+                Hop::open_to_ancestor(&self.client, parent, ticket).await
+            }
+            (None, None) => Hop::open(&self.client, &holder, ticket, !self.has_no_detours).await,
+            (None, Some(via)) => {
+                self.traffic.iter().for_each(|traffic| traffic.note_detour());
+                let ticket = Wanted::Forward { to: holder, ticket }.encode();
+                Hop::open(&self.client, via, ticket, false).await
             }
         }
     }
@@ -96,6 +190,7 @@ impl Call {
         let (hop, arrived) = match &mut self.hop {
             Some(open) => open,
             None => {
+<<<<<<< main
                 let hop = match &self.via {
                     None => {
                         let on_silence = match self.traffic {
@@ -112,13 +207,27 @@ impl Call {
                         Hop::open(&self.client, via, ticket, OnSilence::Fail).await?
                     }
                 };
+||||||| base
+                let hop = match &self.via {
+                    None => {
+                        Hop::open(&self.client, &self.holder, self.ticket.clone(), true).await?
+                    }
+                    Some(via) => {
+                        self.traffic.iter().for_each(|traffic| traffic.note_detour());
+                        let (to, ticket) = (self.holder.clone(), self.ticket.clone());
+                        let ticket = Wanted::Forward { to, ticket }.encode();
+                        Hop::open(&self.client, via, ticket, false).await?
+                    }
+                };
+=======
+                let hop = self.open_hop().await?;
+>>>>>>> growth
                 self.hop.insert((hop, Prefix::default()))
             }
         };
         while let Some(frame) = hop.next_frame().await? {
             self.traffic.iter().for_each(|traffic| traffic.note_received(frame.stored_bytes()));
-            arrived.frames += 1;
-            arrived.notes.write(&frame.note);
+            arrived.add(&frame);
             if arrived.frames > self.delivered.frames {
                 self.delivered = arrived.clone();
                 return Ok(Some(frame));

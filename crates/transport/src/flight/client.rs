@@ -16,8 +16,8 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use pivotwell_exchange::{Frame, Remote, Request};
-use pivotwell_protocol::{Error, Failure, QueryId, SqlState};
+use pivotwell_exchange::{Frame, OutputStore, Remote, Request};
+use pivotwell_protocol::{Error, Failure, Route, SqlState, Waypoint};
 use tokio::runtime::Handle;
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
@@ -26,6 +26,7 @@ use tonic::{Code, Status, Streaming};
 
 use super::call::{Call, NoReply};
 use super::detours::Links;
+use super::shared::SharedReplies;
 use super::{MAX_MESSAGE_BYTES, Traffic, Wanted};
 use crate::{reason_for, socket};
 
@@ -53,19 +54,28 @@ pub struct Client {
     pub(super) links: Arc<Mutex<Links>>,
     /// The bytes that it has fetched for other nodes.
     pub(super) forwarded: Arc<AtomicU64>,
+<<<<<<< main
     /// The holders that readers have found to lag, with when they last said so.
     slow_sources: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
     /// The silent holders that a coordinator expects back, with when it last said so.
+||||||| base
+    /// The holders that readers have found to lag, with when they last said so.
+    slow_sources: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
+=======
+    /// The late holders whose outputs are waited for, and until when.
+>>>>>>> growth
     awaited: Arc<Mutex<HashMap<String, Instant>>>,
     pub traffic: Arc<Traffic>,
+    pub(super) shared: Option<Arc<SharedReplies>>,
 }
 
 impl Client {
     /// Connections and deadlines run on `sockets`, which should never be kept busy for long.
     pub fn new(sockets: Handle) -> Self {
-        let (connections, links, forwarded, slow_sources): (Arc<Connections>, _, _, _) =
+        let (connections, links, forwarded, awaited): (Arc<Connections>, _, _, _) =
             Default::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
+<<<<<<< main
         let (most_connections, (awaited, traffic)) = (usize::MAX, Default::default());
         Self {
             sockets,
@@ -76,6 +86,21 @@ impl Client {
             slow_sources,
             awaited,
             traffic,
+||||||| base
+        let (most_connections, traffic) = (usize::MAX, Arc::default());
+        Self { sockets, connections, most_connections, links, forwarded, slow_sources, traffic }
+=======
+        let (most_connections, traffic) = (usize::MAX, Arc::default());
+        Self {
+            sockets,
+            connections,
+            most_connections,
+            links,
+            forwarded,
+            awaited,
+            traffic,
+            shared: None,
+>>>>>>> growth
         }
     }
 
@@ -83,17 +108,26 @@ impl Client {
         Self { traffic, ..self }
     }
 
+    /// Has it keep the replies that it fetches along a route, in a part of a worker's `budget`.
+    pub fn sharing(self, store: OutputStore, budget: pivotwell_protocol::Bytes) -> Self {
+        Self { shared: Some(Arc::new(SharedReplies::new(store, budget))), ..self }
+    }
+
     /// Beyond this many, a new connection closes the one that has been idle for longest.
     pub fn keeping(self, most_connections: usize) -> Self {
         Self { most_connections, ..self }
     }
 
-    /// The holders that readers are now waiting for, though bytes arrive from them. One that is silent
-    /// has a broken link, or has stalled, and either may well be over soon.
-    pub fn slow_sources(&self) -> Vec<(QueryId, String)> {
-        let mut slow_sources = self.slow_sources.lock();
-        slow_sources.retain(|_, said_at| said_at.elapsed() < 3 * INTERVAL);
-        slow_sources.keys().filter(|(_, holder)| !self.is_doubted(holder)).cloned().collect()
+    /// Has calls for the outputs of these holders go on trying. That lasts long enough after a holder's
+    /// return for the calls that met its silence to have been made again.
+    pub fn await_holders(&self, holders: Vec<String>) {
+        let (mut awaited, now) = (self.awaited.lock(), Instant::now());
+        awaited.retain(|_, until| now < *until);
+        awaited.extend(holders.into_iter().map(|holder| (holder, now + 2 * socket::patience())));
+    }
+
+    pub(super) fn is_awaited(&self, holder: &str) -> bool {
+        self.awaited.lock().get(holder).is_some_and(|until| Instant::now() < *until)
     }
 
     /// For one more patience, no read of outputs gives `holder` up for its silence.
@@ -115,12 +149,9 @@ impl Client {
         &self,
         holder: &str,
         wanted: &Wanted<'_>,
+        route: &[Waypoint],
     ) -> BoxStream<'static, Result<Frame, NoReply>> {
-        let traffic = match wanted {
-            Wanted::Outputs(request) => Some(self.traffic.of(request.query)),
-            _ => None,
-        };
-        Call::frames(self.clone(), holder, wanted.encode(), traffic)
+        Call::new(self.clone(), holder, wanted.encode(), None, route).frames()
     }
 
     /// Any byte from the peer is an answer, since the ping's own may queue behind a long reply.
@@ -208,7 +239,7 @@ async fn close_idle(connections: Weak<Connections>) {
 }
 
 impl Remote for Client {
-    fn fetch(&self, request: &Request) -> BoxStream<'static, Result<Frame, Failure>> {
+    fn fetch(&self, request: &Request, route: Route) -> BoxStream<'static, Result<Frame, Failure>> {
         let unreadable = request.unreadable("");
         let blame = move |no_reply| match (no_reply, unreadable.clone()) {
             (NoReply::Holder(reason), Failure::Unreadable { exchange, attempt, holder, .. }) => {
@@ -220,11 +251,9 @@ impl Remote for Client {
                     .with_hint("Check the network between the nodes."),
             ),
         };
-        self.call(&request.holder, &Wanted::Outputs(Cow::Borrowed(request))).map_err(blame).boxed()
-    }
-
-    fn lags(&self, query: QueryId, holder: &str) {
-        self.slow_sources.lock().insert((query, holder.to_owned()), Instant::now());
+        let ticket = Wanted::Outputs(Cow::Borrowed(request)).encode();
+        let call = Call::new(self.clone(), &request.holder, ticket, Some(request.query), &route);
+        call.frames().map_err(blame).boxed()
     }
 
     fn expect(&self, mut holders: Vec<String>) {
@@ -259,6 +288,7 @@ struct Watch {
     connection: Connection,
     /// After so much silence, it is given up for any detour that has been found.
     detour_after: Option<Duration>,
+<<<<<<< main
     on_silence: OnSilence,
 }
 
@@ -270,6 +300,11 @@ pub(super) enum OnSilence {
     Detour,
     /// The same, and it does not fail while the peer is awaited. An output has no other holder to turn to.
     DetourOrWait,
+||||||| base
+=======
+    /// The peer only passes a shared reply on, so another can be asked at little cost.
+    is_ancestor: bool,
+>>>>>>> growth
 }
 
 #[derive(Debug, derive_more::Display)]
@@ -297,9 +332,28 @@ impl Hop {
         ticket: Bytes,
         on_silence: OnSilence,
     ) -> Result<Self, Trouble> {
+        Self::watched(client, peer, ticket, may_detour.then_some(DOUBT_AFTER), false).await
+    }
+
+    pub async fn open_to_ancestor(
+        client: &Client,
+        peer: &str,
+        ticket: Bytes,
+    ) -> Result<Self, Trouble> {
+        Self::watched(client, peer, ticket, None, true).await
+    }
+
+    async fn watched(
+        client: &Client,
+        peer: &str,
+        ticket: Bytes,
+        detour_after: Option<Duration>,
+        is_ancestor: bool,
+    ) -> Result<Self, Trouble> {
         let connection = client.connection(peer).map_err(Trouble::Broken)?;
         let mut flight = FlightServiceClient::new(connection.clone())
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
+<<<<<<< main
         let detour_after = (on_silence != OnSilence::Fail).then_some(DOUBT_AFTER);
         let watch = Watch {
             client: client.clone(),
@@ -307,6 +361,17 @@ impl Hop {
             connection,
             detour_after,
             on_silence,
+||||||| base
+        let detour_after = may_detour.then_some(DOUBT_AFTER);
+        let watch = Watch { client: client.clone(), peer: peer.into(), connection, detour_after };
+=======
+        let watch = Watch {
+            client: client.clone(),
+            peer: peer.into(),
+            connection,
+            detour_after,
+            is_ancestor,
+>>>>>>> growth
         };
         let messages = watch.wait(flight.do_get(Ticket::new(ticket))).await?.into_inner();
         Ok(Self { watch, messages })
@@ -333,11 +398,24 @@ impl Watch {
     /// Waits for `answer` for as long as the peer is heard from. Intervals without a byte are
     /// counted, not timed, so that a pause of this process is not blamed on the peer.
     async fn wait<T>(&self, answer: impl Future<Output = Result<T, Status>>) -> Result<T, Trouble> {
+<<<<<<< main
         let Self { client, peer, connection, detour_after, on_silence } = self;
+||||||| base
+        let Self { client, peer, connection, detour_after } = self;
+=======
+        let Self { client, peer, connection, detour_after, is_ancestor } = self;
+>>>>>>> growth
         let mut answer = std::pin::pin!(answer);
         let arrivals = || connection.arrivals.load(Ordering::Relaxed);
+<<<<<<< main
         let (mut silence, mut excused, mut since) =
             (Duration::ZERO, Duration::ZERO, Instant::now());
+||||||| base
+        let (mut silence, mut since) = (Duration::ZERO, Instant::now());
+=======
+        let (mut silence, mut since) = (Duration::ZERO, Instant::now());
+        let mut waited = Duration::ZERO;
+>>>>>>> growth
         let trouble = loop {
             let before = arrivals();
             let interval = {
@@ -354,6 +432,11 @@ impl Watch {
                     (silence, excused, since) = (Duration::ZERO, Duration::ZERO, Instant::now())
                 }
                 Err(_) => silence += INTERVAL,
+            }
+            waited += INTERVAL;
+            // An ancestor that is itself waiting says so often. If bytes come and no message, its link is slow.
+            if *is_ancestor && (silence >= 2 * DOUBT_AFTER || waited >= socket::patience()) {
+                return Err(Trouble::Silent(since));
             }
             if silence == DOUBT_AFTER && detour_after.is_some() && client.knows_others() {
                 client.doubt(peer);

@@ -15,7 +15,14 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tonic::Status;
 
+<<<<<<< main
 use super::client::{Client, Hop, OnSilence, Trouble};
+||||||| base
+use super::client::{Client, Hop, Trouble};
+=======
+use super::OfferedManifests;
+use super::client::{Client, Hop, Trouble};
+>>>>>>> growth
 use crate::socket;
 
 /// What the holder may send ahead, and what waits to be sent on.
@@ -34,17 +41,25 @@ pub struct Forwarder {
     wait: Duration,
     /// Whose memory pool is charged.
     store: Option<OutputStore>,
+    /// A worker has none.
+    pub(super) manifests: OfferedManifests,
 }
 
 impl Forwarder {
     pub fn of_worker(client: Client, store: OutputStore, budget: Bytes) -> Self {
         let places = Semaphore::new(budget.0 as usize / BUDGET_DIVISOR / REPLY_BYTES).into();
-        Self { client, places, wait: WAIT_AT_A_WORKER, store: Some(store) }
+        Self {
+            client,
+            places,
+            wait: WAIT_AT_A_WORKER,
+            store: Some(store),
+            manifests: OfferedManifests::default(),
+        }
     }
 
-    pub(crate) fn of_coordinator(client: Client) -> Self {
+    pub(crate) fn of_coordinator(client: Client, manifests: OfferedManifests) -> Self {
         let places = Semaphore::new(REPLIES_AT_A_COORDINATOR).into();
-        Self { client, places, wait: WAIT_AT_A_COORDINATOR, store: None }
+        Self { client, places, wait: WAIT_AT_A_COORDINATOR, store: None, manifests }
     }
 
     /// Ends without a frame if `peer` answers, in good time for the caller to hear that it does not.
@@ -63,7 +78,7 @@ impl Forwarder {
         to: String,
         ticket: bytes::Bytes,
     ) -> BoxStream<'static, Result<Frame, Status>> {
-        let Self { client, places, wait, store } = self;
+        let Self { client, places, wait, store, .. } = self;
         let opening = async move {
             let place = timeout(wait, places.acquire_owned()).await;
             let place = place.map_err(|_| Trouble::Busy.pass_on())?;

@@ -23,8 +23,8 @@ use tonic::{Request, Response, Status, Streaming};
 use super::client::Trouble;
 use super::threads::Threads;
 use super::{
-    Client, FileService, Forwarder, KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, QueryTraffic, Wanted,
-    files,
+    Client, FileService, Forwarder, KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, OfferedManifests,
+    QueryTraffic, Wanted, files,
 };
 use crate::socket;
 
@@ -59,9 +59,10 @@ pub async fn serve_worker(
     Ok(())
 }
 
-/// What a coordinator serves: only detours.
-pub(crate) fn forwarding() -> Routes {
-    let forwarder = Forwarder::of_coordinator(Client::new(tokio::runtime::Handle::current()));
+/// What a coordinator serves: only detours and manifests.
+pub(crate) fn forwarding(manifests: OfferedManifests) -> Routes {
+    let forwarder =
+        Forwarder::of_coordinator(Client::new(tokio::runtime::Handle::current()), manifests);
     Server { outputs: None, files: None, forwarder: Some(forwarder) }.routes()
 }
 
@@ -92,6 +93,13 @@ impl Server {
             Wanted::Reach(peer) => return Some(self.forwarder.clone()?.reach(peer)),
             Wanted::Forward { to, ticket } => {
                 return Some(self.forwarder.clone()?.forward(to, ticket));
+            }
+            Wanted::Manifest(checksum) => {
+                let frame = self.forwarder.as_ref()?.manifests.find(&checksum)?;
+                return Some(stream::iter([Ok(frame)]).boxed());
+            }
+            Wanted::Shared { holder, ticket, query, route } => {
+                return self.forwarder.as_ref()?.client.share(&holder, ticket, query, &route);
             }
             Wanted::Outputs(request) => {
                 let (store, threads) = self.outputs.as_ref()?;
@@ -185,9 +193,13 @@ impl FlightService for Server {
     type ListActionsStream = Messages<ActionType>;
 
     async fn do_get(&self, ticket: Request<Ticket>) -> Answer<Self::DoGetStream> {
-        let wanted = postcard::from_bytes(&ticket.get_ref().ticket)
+        let wanted: Wanted<'_> = postcard::from_bytes(&ticket.get_ref().ticket)
             .map_err(|cause| refusal(format!("a malformed ticket: {cause}")))?;
-        let frames = self.answer(wanted).ok_or_else(|| refusal("it serves no such thing"))?;
+        let file_reader = wanted.file_reader();
+        let mut frames = self.answer(wanted).ok_or_else(|| refusal("it serves no such thing"))?;
+        if let Some((query, own)) = file_reader.zip(self.forwarder.as_ref()) {
+            frames = files::count_served(frames, own.client.traffic.find(Some(query))).boxed();
+        }
         let mut messages = kept_alive(frames);
         // The headers wait for the first message, so that a short reply is one packet.
         let first = messages.next().await;

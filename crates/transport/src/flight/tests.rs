@@ -1,6 +1,7 @@
 //! A reader and a holder on real sockets, with a link between them that can be made to fail.
 
 mod detours;
+mod routes;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -75,17 +76,8 @@ impl Pair {
         let outputs = Some((holder.clone(), threads.clone()));
         tokio::spawn(serve_on(listener, Server { outputs, files: None, forwarder: None }));
 
-        let relay = socket::listen("127.0.0.1:0").await.unwrap();
-        let holders = vec![relay.local_addr().unwrap().to_string()];
-        let (link, connections) = (watch::Sender::new(Link::Open), Arc::new(AtomicUsize::new(0)));
-        let (state, count) = (link.clone(), connections.clone());
-        tokio::spawn(async move {
-            while let Ok((near, _)) = relay.accept().await {
-                count.fetch_add(1, Relaxed);
-                let far = TcpStream::connect(upstream).await.unwrap();
-                tokio::spawn(pass(near, far, state.clone()));
-            }
-        });
+        let (address, link, connections) = behind_a_link(upstream).await;
+        let holders = vec![address];
 
         let (client, upstream) = (Client::new(Handle::current()), upstream.to_string());
         let reader =
@@ -107,10 +99,14 @@ impl Pair {
     }
 
     fn stream(&self) -> SendableRecordBatchStream {
+        self.stream_for(&self.reader)
+    }
+
+    fn stream_for(&self, reader: &ExchangeReader) -> SendableRecordBatchStream {
         let selection = Selection::Buckets(ALL_BUCKETS);
         let blocks = [Blocks { exchange: EXCHANGE, outputs: 0..1, selection }];
         let manifests = |_| Some(Arc::new(self.manifest.clone()));
-        self.reader
+        reader
             .read(QUERY, &blocks, self.batch.schema(), manifests, Arc::default())
             .unwrap()
             .stream()
@@ -153,9 +149,27 @@ impl Pair {
 fn write(holder: &OutputStore, batch: &RecordBatch) {
     let (columns, layout) = (vec![ColumnId(0)], Layout::Result);
     let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: vec![] };
-    let mut writer = holder.writer(QUERY, AttemptId(0), &sink, &batch.schema()).unwrap();
+    let mut writer = holder.writer(QUERY, AttemptId(0), &sink, &batch.schema(), 1).unwrap();
     writer.push(batch).unwrap();
     writer.finish().unwrap();
+}
+
+/// An address that leads to `upstream`, the state of that link, and a count of its connections.
+async fn behind_a_link(
+    upstream: std::net::SocketAddr,
+) -> (String, watch::Sender<Link>, Arc<AtomicUsize>) {
+    let relay = socket::listen("127.0.0.1:0").await.unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    let (link, connections) = (watch::Sender::new(Link::Open), Arc::new(AtomicUsize::new(0)));
+    let (state, count) = (link.clone(), connections.clone());
+    tokio::spawn(async move {
+        while let Ok((near, _)) = relay.accept().await {
+            count.fetch_add(1, Relaxed);
+            let far = TcpStream::connect(upstream).await.unwrap();
+            tokio::spawn(pass(near, far, state.clone()));
+        }
+    });
+    (address, link, connections)
 }
 
 async fn pass(mut near: TcpStream, mut far: TcpStream, link: watch::Sender<Link>) {

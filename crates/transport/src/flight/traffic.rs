@@ -10,12 +10,12 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Bytes, QueryId, TrafficUsage};
+use pivotwell_protocol::{Bytes, FileTraffic, QueryId, TrafficUsage};
 use pivotwell_runtime::meter::thread_time;
 
 /// A call costs the sockets about as much as this many bytes.
 const CALL_WEIGHT: u64 = 32 << 10;
-/// The same threads also move stored files and read buckets. This bounds how much of that time can
+/// The same threads also copy stored files and read buckets. This bounds how much of that time can
 /// fall to a query. It is several times what a byte costs over TLS.
 const MOST_NANOS_A_BYTE: u64 = 10;
 const TIME_BETWEEN_READINGS: Duration = Duration::from_millis(1);
@@ -40,6 +40,35 @@ pub struct QueryTraffic {
     weight: AtomicU64,
     new_peers: AtomicU64,
     peers: Mutex<HashSet<String>>,
+    files: Mutex<FileReads>,
+}
+
+#[derive(Default)]
+struct FileReads {
+    unreported: FileTraffic,
+    peers: HashSet<String>,
+    unanswered: usize,
+    /// Up to this moment, the time with unanswered reads has been counted.
+    counted_until: Option<Instant>,
+}
+
+impl FileReads {
+    fn count_wait(&mut self) -> &mut Self {
+        let now = Instant::now();
+        if let Some(since) = self.counted_until.replace(now).filter(|_| self.unanswered > 0) {
+            self.unreported.wait += now - since;
+        }
+        self
+    }
+}
+
+/// The query counts as waiting for a stored file until this is dropped.
+pub struct FileWait(Arc<QueryTraffic>);
+
+impl Drop for FileWait {
+    fn drop(&mut self) {
+        self.0.files.lock().count_wait().unanswered -= 1;
+    }
 }
 
 impl Traffic {
@@ -67,9 +96,13 @@ impl Traffic {
     }
 
     /// The counts of a query that is not open here go nowhere.
+    pub fn find(&self, query: Option<QueryId>) -> Arc<QueryTraffic> {
+        query.and_then(|query| self.queries.lock().get(&query)?.upgrade()).unwrap_or_default()
+    }
+
+    /// The same as [`Self::find`], and counts one call.
     pub(super) fn of(&self, query: QueryId) -> Arc<QueryTraffic> {
-        let open = self.queries.lock().get(&query).and_then(Weak::upgrade);
-        let traffic = open.unwrap_or_default();
+        let traffic = self.find(Some(query));
         traffic.weigh(CALL_WEIGHT);
         traffic
     }
@@ -96,7 +129,24 @@ impl QueryTraffic {
             cpu: Duration::from_nanos(take(&self.encoding_nanos) + sockets),
             detours: take(&self.detours),
             peers: take(&self.new_peers),
+            files: std::mem::take(&mut self.files.lock().count_wait().unreported),
         }
+    }
+
+    pub fn note_files(&self, more: FileTraffic) {
+        self.files.lock().unreported += more;
+        let calls = more.reads_made + more.reads_served;
+        self.weigh(more.sent.0 + more.received.0 + calls * CALL_WEIGHT);
+    }
+
+    pub fn note_file_read(&self, address: &str) {
+        let peers = self.files.lock().peers.insert(address.to_owned()).into();
+        self.note_files(FileTraffic { reads_made: 1, peers, ..FileTraffic::default() });
+    }
+
+    pub fn wait_for_file(self: Arc<Self>) -> FileWait {
+        self.files.lock().count_wait().unanswered += 1;
+        FileWait(self)
     }
 
     pub(super) fn note_sent(&self, bytes: usize, encoding: Duration) {

@@ -88,7 +88,12 @@ impl Budget {
     }
 
     pub fn footers(&self) -> usize {
-        self.pool / 25
+        self.pool / 25 - self.recent_reads()
+    }
+
+    /// Short ranges of other workers' stored files. Like footers they are not reserved.
+    pub fn recent_reads(&self) -> usize {
+        (self.pool / 100).min(32 * MIB)
     }
 
     /// What short slices have fetched from buckets.

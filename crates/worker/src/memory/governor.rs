@@ -42,8 +42,6 @@ pub struct Governor {
     pub budget: Budget,
     pool: Arc<Pool>,
     store: OutputStore,
-    /// Held while outputs are moved, so that two threads do not write the same ones.
-    evicting: Mutex<()>,
     broadcast_bytes: AtomicUsize,
     seats: Arc<Semaphore>,
     /// For attempts that run with no seat, beside a long call that keeps them from one.
@@ -83,7 +81,6 @@ impl Governor {
             standing_room: Arc::new(Semaphore::new(pool.budget.seats)),
             pool,
             store,
-            evicting: Mutex::default(),
             broadcast_bytes: AtomicUsize::new(0),
             extra_room: Arc::new(Semaphore::new(MOST_EXTRA_TASKS)),
             last_seated: Mutex::new(Instant::now()),
@@ -203,7 +200,6 @@ impl Governor {
     }
 
     fn evict(&self, bytes: usize) {
-        let _turn = self.evicting.lock();
         if let Err(cause) = self.store.evict(Bytes(bytes as u64)) {
             tracing::debug!(%cause, "stored outputs stay in memory");
         }

@@ -69,7 +69,7 @@ async fn stored_outputs_give_way() {
     let batch = RecordBatch::try_from_iter([(column.to_string(), values as _)]).unwrap();
     let (columns, layout) = (vec![column], Layout::Result);
     let sink = Sink { exchange: ExchangeId(0), columns, layout, sketch: Vec::new() };
-    let mut writer = store.writer(QueryId(1), AttemptId(0), &sink, &batch.schema()).unwrap();
+    let mut writer = store.writer(QueryId(1), AttemptId(0), &sink, &batch.schema(), 1).unwrap();
     writer.push(&batch).unwrap();
     writer.finish().unwrap();
     assert!(store.memory_bytes() >= Bytes::mib(32));

@@ -3,15 +3,16 @@
 //! Only the coordinator knows them. Over constants they are folded before a query goes to workers.
 
 mod bound;
+mod privileges;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use pivotwell_dialect::{CATALOG, SCHEMA, quote_name};
+use pivotwell_dialect::{CATALOG, quote_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::snapshot::{Assignment, NAMESPACES, Relation, Snapshot};
+use super::snapshot::{Assignment, Relation, Snapshot};
 use super::tables::{PROCEDURES, Procedure, types};
-use super::{PG_CATALOG, keys};
+use super::{PG_CATALOG, keys, rights};
 use crate::pg_types::postgres_type;
 use crate::session::activity::SignalKind;
 use crate::session::variables::SERVER_VERSION;
@@ -52,7 +53,9 @@ enum Kernel {
     Text(fn(&Call) -> Result<Option<String>>),
     Number(fn(&Call) -> Result<Option<i64>>),
     Truth(fn(&Call) -> Option<bool>),
-    Texts(fn(&Call) -> Vec<&'static str>),
+    /// Of a privilege.
+    Inquiry(fn(&Call) -> Result<Option<bool>>),
+    Texts(fn(&Call) -> Vec<String>),
     /// These two have an effect, so they are never folded.
     Signal(SignalKind),
     Setting,
@@ -74,14 +77,19 @@ const fn truth(name: &'static str, kernel: fn(&Call) -> Option<bool>) -> Functio
 static FUNCTIONS: &[Function] = &[
     text("current_user", user),
     text("current_role", user),
-    text("session_user", user),
+    text("session_user", |call| Ok(Some(call.snapshot.viewer.identity.name.clone()))),
     text("user", user),
     text("current_catalog", |_| Ok(Some(CATALOG.into()))),
     text("current_database", |_| Ok(Some(CATALOG.into()))),
-    text("current_schema", |_| Ok(Some(SCHEMA.into()))),
+    text("current_schema", |call| Ok(search_path(call).next())),
     Function { name: "current_schemas", kernel: Kernel::Texts(|call| {
-        if call.is_true(0) { vec![PG_CATALOG, SCHEMA] } else { vec![SCHEMA] }
+        call.is_true(0).then(|| PG_CATALOG.into()).into_iter().chain(search_path(call)).collect()
     }) },
+    number("pg_my_temp_schema", |call| {
+        Ok(Some(call.snapshot.namespace(&call.snapshot.viewer.temporary_schema).unwrap_or(0).into()))
+    }),
+    // The catalog shows no other session's.
+    truth("pg_is_other_temp_schema", |call| call.number(0).map(|_| false)),
     text("version", |_| Ok(Some(format!("PostgreSQL {SERVER_VERSION}")))),
     text("current_setting", current_setting),
     Function { name: SET_CONFIG, kernel: Kernel::Setting },
@@ -104,18 +112,18 @@ static FUNCTIONS: &[Function] = &[
     text("format_type", |call| call.number(0).map_or(Ok(None), |oid| type_name(oid, call.number(1)))),
     text(TYPE_OF, |call| call.args.first().map_or(Ok(None), |value| name_of_type(&value.data_type()))),
 
-    truth("pg_table_is_visible", |call| call.relation(0).map(Relation::is_visible)),
+    truth("pg_table_is_visible", |call| call.relation(0).map(|it| call.snapshot.is_visible(it))),
     truth("pg_type_is_visible", |_| Some(true)),
     truth("pg_function_is_visible", |_| Some(true)),
     truth("pg_collation_is_visible", |_| Some(true)),
     truth("pg_relation_is_publishable", |_| Some(false)),
-    truth("has_table_privilege", |call| call.has_privilege(1)),
-    truth("has_any_column_privilege", |call| call.has_privilege(1)),
-    truth("has_column_privilege", |call| call.has_privilege(2)),
-    truth("has_schema_privilege", |_| Some(true)),
-    truth("has_database_privilege", |_| Some(true)),
+    Function { name: "has_table_privilege", kernel: Kernel::Inquiry(privileges::on_table) },
+    Function { name: "has_any_column_privilege", kernel: Kernel::Inquiry(privileges::on_any_column) },
+    Function { name: "has_column_privilege", kernel: Kernel::Inquiry(privileges::on_column) },
+    Function { name: "has_schema_privilege", kernel: Kernel::Inquiry(privileges::on_schema) },
+    Function { name: "has_database_privilege", kernel: Kernel::Inquiry(privileges::on_database) },
     truth("has_function_privilege", |_| Some(true)),
-    truth("pg_has_role", |call| Some(call.snapshot.viewer.identity.admin)),
+    Function { name: "pg_has_role", kernel: Kernel::Inquiry(privileges::on_role) },
 
     text("pg_get_viewdef", |call| {
         let Some(view) = call.relation(0).filter(|it| it.is_view) else { return Ok(None) };
@@ -143,10 +151,10 @@ static FUNCTIONS: &[Function] = &[
     text("pg_get_function_result", |_| Ok(Some("any".into()))),
     text("obj_description", |call| {
         let described = call.procedure().filter(|_| call.text(1).is_none_or(|of| of == "pg_proc"));
-        Ok(described.and_then(|it| it.description.clone()))
+        Ok(call.comment(0).or_else(|| described?.description.clone()))
     }),
+    text("col_description", |call| Ok(call.number(1).and_then(|column| call.comment(column)))),
 
-    text("col_description", nothing),
     text("shobj_description", nothing),
     text("pg_get_function_sqlbody", nothing),
     text("pg_get_functiondef", nothing),
@@ -174,7 +182,11 @@ fn nothing(_: &Call) -> Result<Option<String>> {
 }
 
 fn user(call: &Call) -> Result<Option<String>> {
-    Ok(Some(call.snapshot.viewer.identity.name.clone()))
+    Ok(Some(call.snapshot.who.name.clone()))
+}
+
+fn search_path(call: &Call) -> impl Iterator<Item = String> {
+    call.snapshot.directory.search_path(&call.snapshot.who).map(|it| it.name.clone())
 }
 
 fn size(call: &Call) -> Result<Option<i64>> {
@@ -264,14 +276,10 @@ impl Call<'_> {
         PROCEDURES.get(usize::try_from(self.number(0)?).ok()?.checked_sub(1)?)
     }
 
-    /// The table is followed by so many arguments, of which the last is the privilege.
-    fn has_privilege(&self, following: usize) -> Option<bool> {
-        let is_readable = self.relation(self.args.len().checked_sub(following + 1)?).is_some();
-        let reads = self.text(self.args.len() - 1)?.to_lowercase().contains("select");
-        match self.snapshot.viewer.identity.admin {
-            true => is_readable.then_some(true),
-            false => Some(reads && is_readable),
-        }
+    /// That of the object whose oid is the first argument, or of its `column` from 1.
+    fn comment(&self, column: i64) -> Option<String> {
+        rights::comment(self.snapshot, self.number(0)?.try_into().ok()?, column.try_into().ok()?)
+            .cloned()
     }
 
     /// The oid that the first argument is or names.
@@ -283,7 +291,7 @@ impl Call<'_> {
         let found = match kind {
             "regclass" => self.snapshot.relation(&written),
             "regrole" => self.snapshot.role(bare),
-            "regnamespace" => NAMESPACES.iter().find(|it| it.1 == bare).map(|it| it.0),
+            "regnamespace" => self.snapshot.namespace(bare),
             _ => {
                 let bare = bare.to_lowercase();
                 let name = SQL_NAMES.iter().find(|it| it.1 == bare).map_or(&*bare, |it| it.0);
@@ -309,12 +317,12 @@ impl Call<'_> {
             (_, None) => self.text(0).map(|name| name.trim_start_matches("pg_catalog.").into()),
             ("regtype", Some(oid)) => type_name(oid.into(), None)?,
             ("regrole", Some(oid)) => self.snapshot.roles.get(&oid).map(|(name, _)| name.clone()),
-            ("regnamespace", _) => {
-                NAMESPACES.iter().find(|it| Some(it.0) == oid).map(|it| it.1.into())
+            ("regnamespace", Some(oid)) => {
+                self.snapshot.namespaces.get(&oid).map(|it| it.0.clone())
             }
-            ("regclass", _) => self.relation(0).map(|it| match it.is_visible() {
+            ("regclass", _) => self.relation(0).map(|it| match self.snapshot.is_visible(it) {
                 true => quote_name(&it.name),
-                false => format!("{}.{}", it.namespace.1, quote_name(&it.name)),
+                false => format!("{}.{}", quote_name(&it.namespace.1), quote_name(&it.name)),
             }),
             _ => None,
         };

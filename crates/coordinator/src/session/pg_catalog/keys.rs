@@ -13,26 +13,34 @@ use pivotwell_dialect::quote_name;
 use super::snapshot::{Relation, Snapshot};
 use super::tables::{Columns, numbers, texts};
 
-/// What a relation has if it is the index of a key.
+/// What a relation has if it is an index.
+#[derive(Clone, PartialEq)]
 pub struct Key {
     /// The oid of its table.
     pub table: i32,
     /// Their positions in the table, from 0.
     pub columns: Vec<usize>,
-    pub is_primary: bool,
+    pub kind: KeyKind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum KeyKind {
+    Primary,
+    Unique,
+    /// These two come from `CREATE INDEX`, and are no constraints.
+    UniqueIndex,
+    Index,
 }
 
 impl Key {
     /// As PostgreSQL names a key that was given no name.
     pub fn name(&self, table: &Relation) -> String {
-        match self.is_primary {
-            true => format!("{}_pkey", table.name),
-            false => format!("{}_{}_key", table.name, self.column_names(table).join("_")),
-        }
-    }
-
-    fn column_names<'a>(&'a self, table: &'a Relation) -> impl Iterator<Item = &'a String> {
-        self.columns.iter().map(|&at| table.schema.field(at).name())
+        let columns = self.columns.iter().map(|&at| table.schema.field(at).name().clone());
+        pivotwell_sql::tables::key_name(
+            &table.name,
+            &columns.collect_vec(),
+            self.kind == KeyKind::Primary,
+        )
     }
 }
 
@@ -42,7 +50,7 @@ fn quoted_columns(index: &Relation) -> Vec<String> {
 
 /// For `pg_get_constraintdef`.
 pub fn constraint_definition(index: &Relation) -> Option<String> {
-    let kind = if index.key.as_ref()?.is_primary { "PRIMARY KEY" } else { "UNIQUE" };
+    let kind = if index.key.as_ref()?.kind == KeyKind::Primary { "PRIMARY KEY" } else { "UNIQUE" };
     Some(format!("{kind} ({})", quoted_columns(index).join(", ")))
 }
 
@@ -53,9 +61,10 @@ pub fn index_definition(snapshot: &Snapshot, index: &Relation, column: usize) ->
         return Some(columns.get(at).cloned().unwrap_or_default());
     }
     Some(format!(
-        "CREATE UNIQUE INDEX {} ON {}.{} USING btree ({})",
+        "CREATE {}INDEX {} ON {}.{} USING btree ({})",
+        if index.key.as_ref()?.kind == KeyKind::Index { "" } else { "UNIQUE " },
         quote_name(&index.name),
-        table.namespace.1,
+        quote_name(&table.namespace.1),
         quote_name(&table.name),
         columns.join(", ")
     ))
@@ -78,9 +87,12 @@ fn all_keys(snapshot: &Snapshot) -> impl Iterator<Item = (i32, &Relation, &Key)>
 }
 
 /// For each key, a list with the `item` of each of its columns' positions.
-fn lists(snapshot: &Snapshot, item: fn(usize) -> usize) -> ArrayRef {
+fn lists<'a>(
+    keys: impl Iterator<Item = (i32, &'a Relation, &'a Key)>,
+    item: fn(usize) -> usize,
+) -> ArrayRef {
     let items = |key: &Key| key.columns.iter().map(|&at| Some(item(at) as i16)).collect_vec();
-    let lists = all_keys(snapshot).map(|(.., key)| Some(items(key)));
+    let lists = keys.map(|(.., key)| Some(items(key)));
     Arc::new(ListArray::from_iter_primitive::<Int16Type, _, _>(lists))
 }
 
@@ -92,12 +104,12 @@ pub fn indexes(snapshot: &Snapshot) -> Columns {
         ("indrelid", numbers(all().map(|(.., key)| key.table))),
         ("indnatts", widths.clone()),
         ("indnkeyatts", widths),
-        ("indisprimary", numbers(all().map(|(.., key)| key.is_primary))),
-        ("indkey", lists(snapshot, |at| at + 1)),
-        ("indoption", lists(snapshot, |_| 0)),
-        ("indclass", lists(snapshot, |_| 0)),
-        ("indcollation", lists(snapshot, |_| 0)),
-        ("indisunique", numbers([true])),
+        ("indisprimary", numbers(all().map(|(.., key)| key.kind == KeyKind::Primary))),
+        ("indkey", lists(all(), |at| at + 1)),
+        ("indoption", lists(all(), |_| 0)),
+        ("indclass", lists(all(), |_| 0)),
+        ("indcollation", lists(all(), |_| 0)),
+        ("indisunique", numbers(all().map(|(.., key)| key.kind != KeyKind::Index))),
         ("indimmediate", numbers([true])),
         ("indisvalid", numbers([true])),
         ("indisready", numbers([true])),
@@ -106,16 +118,22 @@ pub fn indexes(snapshot: &Snapshot) -> Columns {
 }
 
 pub fn constraints(snapshot: &Snapshot) -> Columns {
-    let all = || all_keys(snapshot);
+    let all = || {
+        all_keys(snapshot)
+            .filter(|(.., key)| matches!(key.kind, KeyKind::Primary | KeyKind::Unique))
+    };
     let oids = numbers(all().map(|(oid, ..)| oid));
     vec![
         ("oid", oids.clone()),
         ("conindid", oids),
         ("conname", texts(all().map(|(_, index, _)| &index.name))),
         ("connamespace", numbers(all().map(|(_, index, _)| index.namespace.0))),
-        ("contype", texts(all().map(|(.., key)| if key.is_primary { "p" } else { "u" }))),
+        (
+            "contype",
+            texts(all().map(|(.., key)| if key.kind == KeyKind::Primary { "p" } else { "u" })),
+        ),
         ("conrelid", numbers(all().map(|(.., key)| key.table))),
-        ("conkey", lists(snapshot, |at| at + 1)),
+        ("conkey", lists(all(), |at| at + 1)),
         ("convalidated", numbers([true])),
         ("conislocal", numbers([true])),
         ("connoinherit", numbers([true])),

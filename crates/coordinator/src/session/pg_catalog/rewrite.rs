@@ -24,6 +24,8 @@ const OID_TYPES: [&str; 6] =
 pub struct Named {
     pub(super) tables: BTreeSet<String>,
     pub(super) functions: Vec<&'static Function>,
+    /// The query at hand reads `pg_type`.
+    has_pg_type: bool,
 }
 
 impl Named {
@@ -41,6 +43,7 @@ pub fn rewrite(query: &mut Query, named: &mut Named) {
     if let SetExpr::Select(select) = query.body.as_mut() {
         select.projection.iter_mut().for_each(show_name);
     }
+    named.has_pg_type = reads(query, |name| own_name(name).is_some_and(|it| it == "pg_type"));
     let _ = query.visit(named);
 }
 
@@ -120,6 +123,18 @@ fn oid_cast(expr: &Expr) -> Option<(&Expr, Expr)> {
     OID_TYPES.contains(&&*name).then(|| (&**operand, Expr::value(Value::SingleQuotedString(name))))
 }
 
+/// Whether it is a column of `pg_type` that holds a function. Here it has the name, and `-` for the oid 0.
+fn is_function_of_type(expr: &Expr) -> bool {
+    let name = match expr {
+        Expr::Identifier(name) => Some(name),
+        Expr::CompoundIdentifier(path) => path.last(),
+        _ => None,
+    };
+    name.is_some_and(|it| {
+        matches!(&*folded(it), "typinput" | "typoutput" | "typreceive" | "typsend")
+    })
+}
+
 fn as_name(expr: &Expr) -> Option<Expr> {
     oid_cast(expr).map(|(_, kind)| call(functions::NAME_OF, vec![expr.clone(), kind]))
 }
@@ -140,6 +155,13 @@ impl VisitorMut for Named {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
         if let Some(expanded) = vectors::expanded(expr) {
             *expr = expanded;
+        }
+        if let Expr::BinaryOp { left, right, .. } = expr
+            && self.has_pg_type
+            && is_function_of_type(left)
+            && right.to_string() == "0"
+        {
+            **right = Expr::value(Value::SingleQuotedString("-".into()));
         }
         if let Some((operand, kind)) = oid_cast(expr) {
             *expr = match kind.to_string().contains("regproc") {

@@ -1,6 +1,6 @@
-//! All that one statement sees of the catalog: the relations that its user may read.
+//! All that one statement sees of the catalog: the relations on which its user has any right.
 //!
-//! An oid is a hash of its object's name, so that it is the same on every coordinator.
+//! An oid is a hash of its object's id, so that it is the same on every coordinator and after a rename.
 
 use std::collections::BTreeMap;
 use std::iter::once;
@@ -8,21 +8,36 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
+<<<<<<< main
 use pivotwell_catalog::{ColumnRule, Constraints};
 use pivotwell_dialect::{CATALOG, SCHEMA, StartTimes, to_error};
+||||||| base
+use pivotwell_catalog::{ColumnRule, Constraints, Views};
+use pivotwell_dialect::{CATALOG, SCHEMA, StartTimes, to_error};
+=======
+use pivotwell_catalog::{
+    Actor, ColumnRule, Constraints, Directory, Principal, RelationEntry, RelationId, RelationKind,
+    RoleId, SchemaEntry, WrittenName,
+};
+use pivotwell_dialect::{CATALOG, StartTimes, to_error};
+>>>>>>> growth
 use pivotwell_protocol::{Error, Identity, Result};
 use pivotwell_sql::system::SYSTEM;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::keys::Key;
+use super::keys::{Key, KeyKind};
 use super::{INFORMATION_SCHEMA, PG_CATALOG, tables};
 use crate::session::host::Host;
+use crate::session::resolver::ViewVersions;
 use crate::session::variables::Variables;
-use crate::session::views::current_columns;
+use crate::session::views::{current_columns, outlines};
 
-pub const NAMESPACES: [(i32, &str); 4] =
-    [(11, PG_CATALOG), (2200, SCHEMA), (13_000, INFORMATION_SCHEMA), (13_001, SYSTEM)];
+const BUILT_IN_NAMESPACES: [(i32, &str); 3] =
+    [(CATALOG_OID, PG_CATALOG), (13_000, INFORMATION_SCHEMA), (SYSTEM_OID, SYSTEM)];
+pub const CATALOG_OID: i32 = 11;
+const SYSTEM_OID: i32 = 13_001;
+const PUBLIC_OID: i32 = 2200;
 /// The role that owns whatever no user is recorded for.
 pub const OWNER: i32 = 10;
 /// Lower oids are for PostgreSQL's own objects.
@@ -33,17 +48,26 @@ const FIRST_OID: i32 = 16_384;
 pub struct Viewer {
     pub identity: Identity,
     pub pid: i32,
+    pub temporary_schema: String,
     pub variables: Variables,
     pub cursors: Vec<String>,
     pub times: StartTimes,
     /// Whether whoever gets the rows can show each `numeric` with its own trailing zeros.
     pub shows_zeros: bool,
+<<<<<<< main
+||||||| base
+    /// What views must still be, in a transaction that is repeatable.
+    pub promised_views: Option<Arc<Views>>,
+=======
+    /// What views must still be, in a transaction that is repeatable.
+    pub promised_views: Option<ViewVersions>,
+>>>>>>> growth
     /// Where `set_config` leaves what the session is to do.
     #[serde(skip)]
     pub assignments: Arc<Mutex<Vec<Assignment>>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Assignment {
     pub name: String,
     pub value: Option<String>,
@@ -53,7 +77,9 @@ pub struct Assignment {
 }
 
 pub struct Relation {
-    pub namespace: (i32, &'static str),
+    /// `None` if the directory does not have it.
+    pub id: Option<RelationId>,
+    pub namespace: (i32, String),
     pub name: String,
     pub schema: SchemaRef,
     pub owner: i32,
@@ -63,7 +89,7 @@ pub struct Relation {
     /// One for each column of a stored table.
     pub rules: Vec<ColumnRule>,
     pub has_keys: bool,
-    /// Set if it is the index of a key.
+    /// Set if it is an index.
     pub key: Option<Key>,
 }
 
@@ -72,30 +98,52 @@ pub struct Snapshot {
     pub host: Host,
     /// By their oids.
     pub relations: BTreeMap<i32, Relation>,
-    /// By their oids, with whether each is an administrator.
-    pub roles: BTreeMap<i32, (String, bool)>,
+    pub directory: Arc<Directory>,
+    pub who: Principal,
+    /// By their oids, each with its name and, unless it is built in, its entry.
+    pub namespaces: BTreeMap<i32, (String, Option<SchemaEntry>)>,
+    /// By their oids, each with its name.
+    pub roles: BTreeMap<i32, (String, RoleId)>,
+    relation_oids: BTreeMap<RelationId, i32>,
+}
+
+impl Viewer {
+    pub fn actor(&self) -> Actor {
+        self.variables.actor(&self.identity, &self.temporary_schema)
+    }
 }
 
 impl Snapshot {
     pub async fn take(host: &Host, viewer: &Viewer) -> Result<Self> {
-        let tables = &host.tables;
-        let roles = BTreeMap::from([(OWNER, (CATALOG.to_owned(), true))]);
-        let mut snapshot =
-            Self { viewer: viewer.clone(), host: host.clone(), relations: BTreeMap::new(), roles };
-        snapshot.add_role(&viewer.identity.name, viewer.identity.admin);
-        let users = tables.users()?;
-        for user in users.all().filter(|user| viewer.identity.may_see_user(&user.name)) {
-            snapshot.add_role(&user.name, user.admin);
+        let directory = host.tables.directory()?;
+        let mut snapshot = Self {
+            viewer: viewer.clone(),
+            host: host.clone(),
+            relations: BTreeMap::new(),
+            who: directory.principal(&viewer.actor())?,
+            directory: directory.clone(),
+            namespaces: BUILT_IN_NAMESPACES.map(|(oid, name)| (oid, (name.into(), None))).into(),
+            roles: BTreeMap::from([(OWNER, (CATALOG.to_owned(), RoleId::CLUSTER))]),
+            relation_oids: BTreeMap::new(),
+        };
+        let roles = directory
+            .users
+            .all()
+            .map(|it| (role_oid(RoleId(it.id)), (it.name.clone(), RoleId(it.id))));
+        snapshot.roles.extend(roles);
+        if snapshot.role(&viewer.identity.name).is_none() {
+            snapshot.roles.insert(FIRST_OID, (viewer.identity.name.clone(), RoleId::CLUSTER));
         }
         for (name, schema) in tables::layouts()? {
-            snapshot.add(NAMESPACES[0], name, schema.clone());
+            snapshot.add(CATALOG_OID, name, schema.clone(), None);
         }
-        let system = tables.system_schema()?;
+        let system = host.tables.system_schema()?;
         for name in system.table_names() {
             if let Some(table) = system.table(&name).await.map_err(to_error)? {
-                snapshot.add(NAMESPACES[3], &name, table.schema());
+                snapshot.add(SYSTEM_OID, &name, table.schema(), None);
             }
         }
+<<<<<<< main
         let is_readable = |name: &str| users.may_read(&viewer.identity, name);
         let outlines = tables.outlines()?;
         for table in outlines.iter().filter(|it| is_readable(&it.name)) {
@@ -119,11 +167,87 @@ impl Snapshot {
             snapshot.add_keys(oid, &table.layout.constraints)?;
         }
         Ok(snapshot)
+||||||| base
+        let is_readable = |name: &str| users.may_read(&viewer.identity, name);
+        let outlines = tables.outlines()?;
+        for table in outlines.iter().filter(|it| is_readable(&it.name)) {
+            let added = snapshot.add(NAMESPACES[1], &table.name, table.schema.clone());
+            (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
+            added.rules = table.layout.rules.clone();
+            added.has_keys = !table.layout.constraints.keys.is_empty();
+        }
+        for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
+            let owner = snapshot.add_role(&view.owner, true);
+            let columns = current_columns(view, &outlines, tables).await?;
+            let added = snapshot.add(NAMESPACES[1], &view.name, columns);
+            (added.owner, added.definition) = (owner, Some(view.definition.clone()));
+        }
+        let by_name: BTreeMap<_, _> = outlines.iter().map(|it| (&it.name, it)).collect();
+        let keyed = snapshot.relations.iter().filter(|(_, table)| table.has_keys);
+        for (oid, table) in keyed.map(|(oid, it)| (*oid, by_name[&it.name])).collect::<Vec<_>>() {
+            snapshot.add_keys(oid, &table.layout.constraints)?;
+        }
+        Ok(snapshot)
+=======
+        snapshot.add_directory().await.map(|()| snapshot)
+>>>>>>> growth
     }
 
-    /// Adds an index for each key of the table with this oid, under a name that no relation has.
+    async fn add_directory(&mut self) -> Result<()> {
+        let (directory, who, tables) =
+            (self.directory.clone(), self.who.clone(), self.host.tables.clone());
+        let mut namespaces = BTreeMap::new();
+        for schema in directory.visible_schemas(&who) {
+            let oid = if schema.id.0 == 0 {
+                PUBLIC_OID
+            } else {
+                free_oid(&format!("schema {}", schema.id.0), &self.namespaces)
+            };
+            self.namespaces.insert(oid, (schema.name.clone(), Some(schema.clone())));
+            namespaces.insert(schema.id, oid);
+        }
+        let visible = Vec::from_iter(directory.visible(&who));
+        let (outlines, bodies) =
+            (outlines(visible.iter().copied(), &directory, &tables)?, tables.views()?);
+        let mut keyed = Vec::new();
+        for entry in visible {
+            let namespace = namespaces[&entry.schema];
+            match &entry.kind {
+                RelationKind::Table(id) if let Some(table) = outlines.get(id) => {
+                    let added = self.add(namespace, &entry.name, table.schema.clone(), Some(entry));
+                    if directory.is_open_to(&who, entry) {
+                        (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
+                    }
+                    added.rules = table.layout.rules.clone();
+                    keyed.push((self.relation_oids[&entry.id], &table.layout.constraints));
+                }
+                RelationKind::View(links) if let Some(body) = bodies.get(&links.body) => {
+                    let columns = current_columns((entry, body), &outlines, &tables, &who).await?;
+                    self.add(namespace, &entry.name, columns, Some(entry)).definition =
+                        Some(body.definition.clone());
+                }
+                _ => {}
+            }
+        }
+        directory.relations().try_for_each(|entry| self.add_named_index(entry))?;
+        keyed.into_iter().try_for_each(|(oid, constraints)| self.add_keys(oid, constraints))
+    }
+
+    /// Does nothing unless `entry` is an index of a table that is shown.
+    fn add_named_index(&mut self, entry: &RelationEntry) -> Result<()> {
+        let RelationKind::Index(index) = &entry.kind else { return Ok(()) };
+        let Some(table) = self.oid_of(index.table) else { return Ok(()) };
+        let positions =
+            index.columns.iter().filter_map(|it| self.relations[&table].schema.index_of(it).ok());
+        let kind = if index.is_unique { KeyKind::UniqueIndex } else { KeyKind::Index };
+        self.add_index(&entry.name, Key { table, columns: positions.collect(), kind }, Some(entry))
+    }
+
+    /// Adds an index for each key of the table with this oid, under a name that no relation has. A key
+    /// that `CREATE UNIQUE INDEX` made has one already.
     fn add_keys(&mut self, table: i32, constraints: &Constraints) -> Result<()> {
         for (position, columns) in (0..).zip(&constraints.keys) {
+<<<<<<< main
             let is_primary = constraints.primary == Some(position);
             let key = Key { table, columns: columns.clone(), is_primary };
             let of_table = &self.relations[&table];
@@ -132,26 +256,85 @@ impl Snapshot {
                 (of_table.namespace, given.unwrap_or_else(|| key.name(of_table)));
             let schema = of_table.schema.project(columns).map_err(Error::internal)?;
             let is_free = |name: &String| self.relations.values().all(|it| it.name != *name);
+||||||| base
+            let is_primary = constraints.primary == Some(position);
+            let key = Key { table, columns: columns.clone(), is_primary };
+            let of_table = &self.relations[&table];
+            let (namespace, stem) = (of_table.namespace, key.name(of_table));
+            let schema = of_table.schema.project(columns).map_err(Error::internal)?;
+            let is_free = |name: &String| self.relations.values().all(|it| it.name != *name);
+=======
+            let kind = if constraints.primary == Some(position) {
+                KeyKind::Primary
+            } else {
+                KeyKind::Unique
+            };
+            let (key, of_table) =
+                (Key { table, columns: columns.clone(), kind }, &self.relations[&table]);
+            let as_index = Some(Key { kind: KeyKind::UniqueIndex, ..key.clone() });
+            let indexes = self.relations.values().filter(|it| it.key == as_index).count();
+            if constraints.keys[position as usize..].iter().filter(|it| *it == columns).count()
+                <= indexes
+            {
+                continue;
+            }
+            let is_free = |name: &String| {
+                self.relations
+                    .values()
+                    .all(|it| it.name != *name || it.namespace != of_table.namespace)
+            };
+            let stem = key.name(of_table);
+>>>>>>> growth
             let mut names = once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
             let name = names.find(is_free).unwrap_or_default();
-            self.add(namespace, &name, schema.into()).key = Some(key);
+            self.add_index(&name, key, None)?;
         }
+        Ok(())
+    }
+
+    fn add_index(&mut self, name: &str, key: Key, entry: Option<&RelationEntry>) -> Result<()> {
+        let table = self
+            .relations
+            .get_mut(&key.table)
+            .ok_or_else(|| Error::internal("an index has no table"))?;
+        table.has_keys = true;
+        let (namespace, owner, schema) = (
+            table.namespace.0,
+            table.owner,
+            table.schema.project(&key.columns).map_err(Error::internal)?,
+        );
+        let added = self.add(namespace, name, schema.into(), entry);
+        (added.owner, added.key) = (owner, Some(key));
         Ok(())
     }
 
     fn add(
         &mut self,
-        namespace: (i32, &'static str),
+        namespace: i32,
         name: &str,
         schema: SchemaRef,
+        entry: Option<&RelationEntry>,
     ) -> &mut Relation {
-        let oid = free_oid(&format!("{}.{name}", namespace.1), &self.relations);
+        let (id, namespace) =
+            (entry.map(|it| it.id), (namespace, self.namespaces[&namespace].0.clone()));
+        let identity = id.map_or_else(|| format!("{}.{name}", namespace.1), |it| it.0.to_string());
+        let oid = free_oid(&identity, &self.relations);
+        self.relation_oids.extend(id.map(|id| (id, oid)));
         self.relations.entry(oid).or_insert(Relation {
+            id,
             namespace,
             name: name.into(),
             schema,
+<<<<<<< main
             owner: OWNER,
             is_view: false,
+||||||| base
+            owner: OWNER,
+            definition: None,
+=======
+            owner: entry.map_or(OWNER, |it| role_oid(it.owner)),
+            definition: None,
+>>>>>>> growth
             rows: 0,
             bytes: 0,
             rules: vec![],
@@ -160,33 +343,63 @@ impl Snapshot {
         })
     }
 
-    fn add_role(&mut self, name: &str, admin: bool) -> i32 {
-        self.role(name).unwrap_or_else(|| {
-            let oid = free_oid(name, &self.roles);
-            self.roles.insert(oid, (name.into(), admin));
-            oid
-        })
+    pub fn oid_of(&self, relation: RelationId) -> Option<i32> {
+        self.relation_oids.get(&relation).copied()
+    }
+
+    pub fn entry(&self, relation: &Relation) -> Option<&RelationEntry> {
+        relation.id.map(|id| self.directory.relation_by_id(id))
     }
 
     pub fn role(&self, name: &str) -> Option<i32> {
-        self.roles.iter().find(|(_, (own, _))| own == name).map(|(oid, _)| *oid)
+        self.roles.iter().rfind(|(_, (own, _))| own == name).map(|(oid, _)| *oid)
+    }
+
+    pub fn namespace(&self, name: &str) -> Option<i32> {
+        self.namespaces.iter().find(|(_, (own, _))| own == name).map(|(oid, _)| *oid)
     }
 
     /// The oid of a relation that is named as in SQL.
     pub fn relation(&self, written: &str) -> Option<i32> {
-        let wanted = datafusion::common::TableReference::parse_str(written);
-        let within = |schema| {
-            let is_it = |it: &Relation| it.namespace.1 == schema && it.name == wanted.table();
+        self.find(&written_name(written))
+    }
+
+    fn find(&self, written: &WrittenName) -> Option<i32> {
+        // The built-in relations and the indexes of keys are not in the directory.
+        let unlisted = |schema: &str| {
+            let is_it = |it: &Relation| {
+                it.id.is_none() && it.name == written.name && it.namespace.1 == schema
+            };
             self.relations.iter().find(|(_, relation)| is_it(relation)).map(|(oid, _)| *oid)
         };
-        wanted.schema().map_or_else(|| within(PG_CATALOG).or_else(|| within(SCHEMA)), within)
+        let in_directory =
+            || self.directory.find(&self.who, written).ok().map(|it| self.oid_of(it.id));
+        match &written.schema {
+            Some(schema) => in_directory().unwrap_or_else(|| unlisted(schema)),
+            None if tables::exists(&written.name) => unlisted(PG_CATALOG),
+            None => in_directory().unwrap_or_else(|| {
+                self.directory.search_path(&self.who).find_map(|it| unlisted(&it.name))
+            }),
+        }
+    }
+
+    /// Whether its bare name finds it.
+    pub fn is_visible(&self, relation: &Relation) -> bool {
+        let found = self.find(&WrittenName { schema: None, name: relation.name.clone() });
+        found.is_some_and(|oid| self.relations[&oid].namespace.0 == relation.namespace.0)
     }
 }
 
-impl Relation {
-    /// Whether its bare name finds it.
-    pub fn is_visible(&self) -> bool {
-        [PG_CATALOG, SCHEMA].contains(&self.namespace.1)
+pub fn written_name(text: &str) -> WrittenName {
+    let parsed = datafusion::common::TableReference::parse_str(text);
+    WrittenName { schema: parsed.schema().map(String::from), name: parsed.table().into() }
+}
+
+pub fn role_oid(role: RoleId) -> i32 {
+    match role {
+        RoleId::PUBLIC => 0,
+        RoleId::CLUSTER => OWNER,
+        RoleId(id) => FIRST_OID + (id % i64::from(i32::MAX - FIRST_OID)) as i32,
     }
 }
 

@@ -20,14 +20,30 @@ use pivotwell_dialect::{
 };
 use pivotwell_protocol::{Error, Result};
 
+<<<<<<< main
 use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
 use super::{activity, functions, keys, view};
 use crate::pg_types::{described, numeric_modifier, type_size};
+||||||| base
+use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
+use super::vectors::VECTORS;
+use super::{activity, functions, keys, view};
+use crate::pg_types::{numeric_modifier, postgres_type, type_modifier, type_size};
+=======
+use super::snapshot::{CATALOG_OID, OWNER, Relation, Snapshot};
+use super::vectors::VECTORS;
+use super::{activity, functions, keys, rights, view};
+use crate::pg_types::{numeric_modifier, postgres_type, type_modifier, type_size};
+>>>>>>> growth
 
 /// Those that are the same in every PostgreSQL.
 const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];
 /// Those that are made for each statement.
-const LIVE: [&str; 13] = [
+const LIVE: [&str; 17] = [
+    "pg_auth_members",
+    "pg_depend",
+    "pg_description",
+    "pg_rewrite",
     "pg_attrdef",
     "pg_attribute",
     "pg_class",
@@ -125,7 +141,7 @@ fn plain_types(rows: &RecordBatch) -> datafusion::common::Result<RecordBatch> {
     Ok(filter_record_batch(rows, &kept.collect::<BooleanArray>())?)
 }
 
-/// The stock layouts have text for arrays, or lack them. Those of rights and options are NULL here.
+/// The stock layouts have text for arrays, or lack them. Those of options are NULL here.
 fn with_lists(table: &str, rows: &RecordBatch) -> datafusion::common::Result<RecordBatch> {
     let lists = new_null_array(&DataType::new_list(DataType::Utf8, true), rows.num_rows());
     let numbers = new_null_array(&DataType::new_list(DataType::Int16, true), rows.num_rows());
@@ -157,25 +173,18 @@ pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
         "pg_index" => keys::indexes(snapshot),
         "pg_cursors" => vec![("name", texts(&viewer.cursors))],
         "pg_database" => database(),
-        "pg_namespace" => vec![
-            ("oid", numbers(NAMESPACES.map(|(oid, _)| oid))),
-            ("nspname", texts(NAMESPACES.map(|(_, name)| name))),
-            ("nspowner", numbers([OWNER])),
-        ],
+        "pg_namespace" => rights::namespaces(snapshot),
+        "pg_auth_members" => rights::members(snapshot),
+        "pg_description" => rights::descriptions(snapshot),
+        "pg_rewrite" => rights::view_rules(snapshot),
+        "pg_depend" => rights::dependencies(snapshot),
         "pg_prepared_statements" => {
             let (names, statements): (Vec<_>, Vec<_>) =
                 snapshot.host.prepared()?.into_iter().unzip();
             vec![("name", texts(names)), ("statement", texts(statements))]
         }
         "pg_proc" => procedures(),
-        "pg_roles" => vec![
-            ("oid", numbers(snapshot.roles.keys().copied())),
-            ("rolname", texts(snapshot.roles.values().map(|(name, _)| name))),
-            ("rolsuper", numbers(snapshot.roles.values().map(|(_, admin)| *admin))),
-            ("rolinherit", numbers([true])),
-            ("rolcanlogin", numbers([true])),
-            ("rolconnlimit", numbers([-1])),
-        ],
+        "pg_roles" => rights::roles(snapshot),
         "pg_stat_activity" => activity::columns(snapshot)?,
         "pg_settings" => settings(snapshot),
         _ => return template(name).cloned(),
@@ -244,7 +253,13 @@ fn classes(snapshot: &Snapshot) -> Columns {
         ("relhasindex", numbers(all().map(|it| it.has_keys))),
         ("reltuples", numbers(all().map(|it| it.rows as i64))),
         ("relnatts", numbers(all().map(|it| it.schema.fields().len() as i64))),
-        ("relpersistence", texts(["p"])),
+        (
+            "relpersistence",
+            texts(all().map(|it| {
+                if pivotwell_catalog::is_temporary(&it.namespace.1) { "t" } else { "p" }
+            })),
+        ),
+        ("relacl", rights::of_relations(snapshot)),
         ("relispopulated", numbers([true])),
         ("relreplident", texts(["d"])),
     ]
@@ -332,7 +347,7 @@ fn procedures() -> Columns {
         ("oid", numbers(1..=PROCEDURES.len() as i64)),
         ("proname", texts(PROCEDURES.iter().map(|it| &it.name))),
         ("prokind", texts(PROCEDURES.iter().map(|it| it.kind))),
-        ("pronamespace", numbers([NAMESPACES[0].0])),
+        ("pronamespace", numbers([CATALOG_OID])),
         ("proowner", numbers([OWNER])),
         ("prorettype", numbers([ANY_TYPE])),
     ]

@@ -14,17 +14,29 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT n.nspname AS schemaname, t.relname AS tablename, k.conname AS indexname,
-       NULL::text AS tablespace, pg_get_indexdef(k.conindid) AS indexdef
-FROM pg_constraint k
-JOIN pg_class t ON t.oid = k.conrelid
+SELECT n.nspname AS schemaname, t.relname AS tablename, c.relname AS indexname,
+       NULL::text AS tablespace, pg_get_indexdef(c.oid) AS indexdef
+FROM pg_index i
+JOIN pg_class c ON c.oid = i.indexrelid
+JOIN pg_class t ON t.oid = i.indrelid
 JOIN pg_namespace n ON n.oid = t.relnamespace;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, c.reltuples::bigint AS n_live_tup,
        0 AS n_dead_tup
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind = 'r' AND n.nspname = 'public';
+WHERE c.relkind = 'r' AND n.nspname NOT IN ('pg_catalog', 'system');
+
+CREATE VIEW pg_catalog.pg_policies AS
+SELECT '' AS schemaname, '' AS tablename, '' AS policyname, '' AS permissive,
+       NULL::text[] AS roles, '' AS cmd, '' AS qual, '' AS with_check
+WHERE false;
+
+CREATE VIEW pg_catalog.pg_sequences AS
+SELECT '' AS schemaname, '' AS sequencename, '' AS sequenceowner, '' AS data_type,
+       0::bigint AS start_value, 0::bigint AS min_value, 0::bigint AS max_value,
+       0::bigint AS increment_by, false AS cycle, 0::bigint AS cache_size, 0::bigint AS last_value
+WHERE false;
 
 CREATE VIEW pg_catalog.pg_stat_user_indexes AS
 SELECT t.oid AS relid, k.conindid AS indexrelid, n.nspname AS schemaname, t.relname,
@@ -55,14 +67,14 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
        NULL::text AS user_defined_type_name, 'NO' AS is_insertable_into, 'NO' AS is_typed,
        NULL::text AS commit_action
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind <> 'i' AND has_table_privilege(c.oid, 'SELECT');
+WHERE c.relkind <> 'i';
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
        pg_get_viewdef(c.oid) AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
        'NO' AS is_insertable_into
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind = 'v' AND has_table_privilege(c.oid, 'SELECT');
+WHERE c.relkind = 'v';
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
@@ -92,7 +104,25 @@ JOIN pg_class c ON c.oid = a.attrelid
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_type t ON t.oid = a.atttypid
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-WHERE c.relkind <> 'i' AND has_table_privilege(c.oid, 'SELECT');
+WHERE c.relkind <> 'i';
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT grantor, CASE user_name WHEN 'public' THEN 'PUBLIC' ELSE user_name END AS grantee,
+       current_database() AS table_catalog, schema_name AS table_schema, table_name,
+       privilege AS privilege_type, CASE WHEN is_grantable THEN 'YES' ELSE 'NO' END AS is_grantable,
+       CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM system.grants
+WHERE column_name IS NULL;
+
+CREATE VIEW information_schema.column_privileges AS
+SELECT grantor, CASE user_name WHEN 'public' THEN 'PUBLIC' ELSE user_name END AS grantee,
+       current_database() AS table_catalog, schema_name AS table_schema, table_name, column_name,
+       privilege AS privilege_type, CASE WHEN is_grantable THEN 'YES' ELSE 'NO' END AS is_grantable
+FROM system.grants
+WHERE column_name IS NOT NULL;
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges;
 
 CREATE VIEW information_schema.routines AS
 SELECT current_database() AS specific_catalog, 'pg_catalog' AS specific_schema,

@@ -1,59 +1,77 @@
-//! From the text of `CREATE TABLE`, `INSERT` or `COPY … FROM` to the query that writes its files.
+//! From the text of `CREATE TABLE`, `ALTER TABLE`, `INSERT` or `COPY … FROM` to the query that writes its files.
 
-use arrow::datatypes::Fields;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Fields, SchemaRef};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, Projection, lit};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
-use pivotwell_catalog::duplicate_table;
+use pivotwell_catalog::encoding::{SentBatch, SentSchema};
+use pivotwell_catalog::{Need, QualifiedName, conflict};
 use pivotwell_dialect::{
     TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
 };
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
-use pivotwell_sql::tables::{Creation, Insertion, Source};
+use pivotwell_sql::tables::{Alteration, Creation, Insertion, Modification, Source, written_name};
 
 use super::{Planned, Request};
-use crate::session::copy_files::Load;
+use crate::session::copy_files::{Load, LoadSource};
+use crate::session::gathering::MOST_INSERT_BYTES;
 use crate::session::jobs::{NewTable, SentWrite};
-use crate::session::parameters::{self, Parameter};
+use crate::session::parameters::{self, Destination, Parameter, Part};
 use crate::session::statement::{Command, as_statement};
 
 enum Kind {
     Create(Creation, Source),
     Insert(Insertion, Box<ast::Query>),
+    Modify(Box<Modification>),
 }
 
 impl Request {
-    /// The types of its parameters.
-    pub async fn describe_write(mut self) -> Result<Vec<Parameter>> {
+    /// The types of its parameters, and the columns of its `RETURNING`.
+    pub async fn describe_write(mut self) -> Result<(Vec<Parameter>, Option<SchemaRef>)> {
         let query = match self.kind()? {
+            Kind::Modify(modification) => return self.describe_modification(&modification).await,
             Kind::Create(_, Source::Listed { columns, rows }) => rows.unwrap_or(columns),
             Kind::Create(_, Source::Query(query)) => query,
             Kind::Insert(insertion, query) => {
-                self.stored_in = insertion.column_types();
+                self.stored_in =
+                    Destination { columns: insertion.column_types(), part: Part::Whole };
                 query
             }
         };
         self.pin_query(query).await?;
-        self.settle_parameters()
+        Ok((self.settle_parameters()?, None))
     }
 
     /// `None` if the table exists, and the statement is content with that.
-    pub async fn plan_write(mut self) -> Result<Option<SentWrite>> {
-        self.with_new_columns(|it| it.plan_write_once().boxed()).await
+    pub async fn plan_write(mut self, may_gather: bool) -> Result<Option<SentWrite>> {
+        self.with_new_columns(|it| it.plan_write_once(may_gather).boxed()).await
     }
 
-    async fn plan_write_once(&mut self) -> Result<Option<SentWrite>> {
+    async fn plan_write_once(&mut self, may_gather: bool) -> Result<Option<SentWrite>> {
         if let Command::Load(load) = &self.statement.command {
             return self.plan_load(&Load::clone(load)).await.map(Some);
         }
+        if self.statement.command == Command::AlterColumns
+            && let Parsed::Statement(statement) = self.statement.syntax()?
+            && let ast::Statement::AlterTable(alter) = *statement
+        {
+            return self.plan_alteration(alter).await;
+        }
         match self.kind()? {
+            Kind::Modify(modification) => self.plan_modification(*modification).await.map(Some),
             Kind::Create(creation, source) => self.plan_creation(creation, source).await,
             Kind::Insert(insertion, query) => {
+                if may_gather && let Some(rows) = self.computed(&insertion, &query).await? {
+                    let (layout, computed) = (insertion.layout, Some(SentBatch(rows)));
+                    return Ok(Some(SentWrite { layout, computed, ..Default::default() }));
+                }
                 let rows = Some(self.assigned(&insertion, query).await?.into());
                 let layout = insertion.layout;
+<<<<<<< main
                 Ok(Some(SentWrite {
                     creates: None,
                     layout,
@@ -61,25 +79,46 @@ impl Request {
                     if_not_exists: false,
                     views: self.views.clone(),
                 }))
+||||||| base
+                Ok(Some(SentWrite { creates: None, layout, rows, if_not_exists: false }))
+=======
+                Ok(Some(SentWrite { creates: None, layout, rows, ..Default::default() }))
+>>>>>>> growth
             }
         }
     }
 
+    /// The id of the table that a `COPY` loads, and the columns that it fills.
+    pub fn describe_load(&self) -> Result<(i64, SentSchema)> {
+        let Command::Load(load) = &self.statement.command else {
+            return Err(Error::internal("a statement loads no table"));
+        };
+        let into =
+            self.host.tables.insertion_into(&load.table, &load.columns, &self.principal()?)?;
+        Ok((into.table.id, SentSchema(into.columns())))
+    }
+
     async fn plan_load(
         &mut self,
-        Load { table, columns, force_null, location, format }: &Load,
+        Load { table, columns, forced, source, format }: &Load,
     ) -> Result<SentWrite> {
+        let insertion = self.host.tables.insertion_into(table, columns, &self.principal()?)?;
+        let location = match source {
+            LoadSource::Location(location) => Some(location.as_str()),
+            LoadSource::Round { table, .. } if *table == insertion.table.id => None,
+            LoadSource::Round { .. } => return Err(conflict(&insertion.table.definition.name)),
+            LoadSource::Client { .. } => {
+                return Err(Error::unsupported("COPY FROM STDIN through this client").with_hint(
+                    "Use psql's \\copy, a PostgreSQL driver, or Flight SQL's ingestion.",
+                ));
+            }
+        };
         let zone = self.viewer.variables.time_zone();
-        let (insertion, mut state, files) = self.host.tables.load(
-            table,
-            columns,
-            force_null,
-            location,
-            format.clone(),
-            zone.is_utc(),
-        )?;
+        let (mut state, files) =
+            self.host.tables.load(&insertion, forced, location, format.clone(), &zone)?;
         pivotwell_dialect::set_time_zone(&mut state, zone);
         let rows = Some(self.lower_into(&insertion, state, files).await?.into());
+<<<<<<< main
         Ok(SentWrite {
             creates: None,
             layout: insertion.layout,
@@ -87,6 +126,11 @@ impl Request {
             if_not_exists: false,
             views: self.views.clone(),
         })
+||||||| base
+        Ok(SentWrite { creates: None, layout: insertion.layout, rows, if_not_exists: false })
+=======
+        Ok(SentWrite { creates: None, layout: insertion.layout, rows, ..Default::default() })
+>>>>>>> growth
     }
 
     async fn plan_creation(
@@ -95,8 +139,12 @@ impl Request {
         source: Source,
     ) -> Result<Option<SentWrite>> {
         let Creation { ref name, replace, if_not_exists, .. } = creation;
-        if !replace && self.host.tables.exists(name)? {
-            return if_not_exists.then_some(None).ok_or(duplicate_table(name));
+        let (directory, full) = (self.host.tables.directory()?, QualifiedName::from_text(name));
+        match directory.check_creation(&self.principal()?, &full, "table", replace) {
+            Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
+                return Ok(None);
+            }
+            checked => checked?,
         }
         let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
         let pinned = self.pin_query(query.clone()).await?;
@@ -122,17 +170,116 @@ impl Request {
                 Some(self.assigned(&insertion, rows).await?)
             }
         };
-        let creates =
-            Some(NewTable { definition, replace, keeps_copies: creation.copies.is_none() });
+        let creates = Some(NewTable {
+            definition,
+            replace,
+            keeps_copies: creation.copies.is_none(),
+            alters: None,
+        });
         let rows = rows.map(Into::into);
+<<<<<<< main
         Ok(Some(SentWrite { creates, layout, rows, if_not_exists, views: self.views.clone() }))
+||||||| base
+        Ok(Some(SentWrite { creates, layout, rows, if_not_exists }))
+=======
+        Ok(Some(SentWrite { creates, layout, rows, if_not_exists, ..Default::default() }))
+    }
+
+    /// `None` if the table is missing, and the statement is content with that.
+    async fn plan_alteration(&mut self, alter: ast::AlterTable) -> Result<Option<SentWrite>> {
+        let (directory, who) = (self.host.tables.directory()?, self.principal()?);
+        let Some(entry) = directory.find_if(&who, &written_name(&alter.name)?, alter.if_exists)?
+        else {
+            return Ok(None);
+        };
+        directory.authorize(&who, entry, Need::Ownership)?;
+        let name = directory.name_of(entry).to_string();
+        let (old, layout) = self.host.tables.stored_table(&name)?;
+        directory.entry_of(&old).ok_or_else(|| conflict(&name))?;
+        let mut alteration = Alteration::new(&directory, entry, &old.definition, &layout);
+        for operation in &alter.operations {
+            match operation {
+                ast::AlterTableOperation::AddColumn {
+                    if_not_exists,
+                    column_def,
+                    column_position: None,
+                    ..
+                } => {
+                    if !(*if_not_exists && alteration.has_column(&column_def.name)) {
+                        self.add_column(&mut alteration, column_def).await?;
+                    }
+                }
+                other => alteration.apply(other)?,
+            }
+        }
+        // An owner may alter a table that they may not read. New defaults were planned with their rights.
+        self.statement.may_read = Some(old.id);
+        let (query, (definition, layout, changes)) = (alteration.rows()?, alteration.finish());
+        let insertion = Insertion::into_new(definition.clone(), layout.clone());
+        let rows = Some(self.assigned(&insertion, query).await.map_err(Error::unlocated)?.into());
+        let creates = Some(NewTable {
+            definition,
+            replace: true,
+            keeps_copies: true,
+            alters: Some((old.id, changes)),
+        });
+        Ok(Some(SentWrite { creates, layout, rows, ..Default::default() }))
+    }
+
+    async fn add_column(
+        &mut self,
+        alteration: &mut Alteration,
+        column: &ast::ColumnDef,
+    ) -> Result<()> {
+        let table = Alteration::table_of(column);
+        parameters::check_none(&table.columns)?;
+        // The text of a default ends where the list of columns does.
+        let text = format!("{}\n)", self.statement.text);
+        let (creation, source) = Creation::of(table, &alteration.name, &text, &self.origin())?;
+        let (Source::Query(query) | Source::Listed { columns: query, .. }) = source;
+        let pinned = self.pin_query(query).await?;
+        let (state, written) = self.bind(pinned).await.map_err(Error::unlocated)?;
+        let schema = self.optimize(state, written.clone())?.schema;
+        let (definition, layout) = creation.define(&written, &schema, None)?;
+        alteration.add_column(&definition, &layout)
+    }
+
+    /// Where and when the statement was written.
+    fn origin(&self) -> String {
+        pivotwell_dialect::origin(&self.viewer.variables.time_zone(), self.viewer.times)
+>>>>>>> growth
     }
 
     async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {
-        self.stored_in = insertion.column_types();
+        self.stored_in = Destination { columns: insertion.column_types(), part: Part::Whole };
         let pinned = self.pin_query(query).await?;
         let (state, plan) = self.bind(pinned).await?;
         self.lower_into(insertion, state, plan).await
+    }
+
+    /// The rows of a small `INSERT … VALUES` that reads no table, as they are to be stored.
+    async fn computed(
+        &mut self,
+        insertion: &Insertion,
+        query: &ast::Query,
+    ) -> Result<Option<RecordBatch>> {
+        let is_small = self.statement.text.len() < MOST_INSERT_BYTES / 8;
+        if !is_small
+            || !matches!(*query.body, ast::SetExpr::Values(_))
+            || !insertion.can_be_gathered()
+        {
+            return Ok(None);
+        }
+        self.stored_in = Destination { columns: insertion.column_types(), part: Part::Whole };
+        let pinned = self.pin_query(query.clone().into()).await?;
+        if !self.pinned_tables.is_empty() {
+            return Ok(None);
+        }
+        let (state, plan) = self.bind(pinned).await?;
+        let defaults = self.defaults(insertion, plan.schema().fields().len()).await?;
+        let plan = self.optimize(state, insertion.assign(plan, defaults)?)?.plan;
+        let rows = insertion.compute(&plan);
+        Ok(rows.filter(|it| it.get_array_memory_size() <= MOST_INSERT_BYTES))
     }
 
     async fn lower_into(
@@ -141,38 +288,74 @@ impl Request {
         state: SessionState,
         plan: LogicalPlan,
     ) -> Result<Lowered> {
-        let (mut defaults, mut existing) = (None, None);
-        if let Some(query) = insertion.defaults(&plan)? {
-            let pinned = self.pin_query(query).await?;
-            defaults = Some(self.bind(pinned).await.map_err(Error::unlocated)?.1);
-        }
-        if let Some(query) = insertion.existing_rows()? {
-            let query = as_statement(query);
-            let state = self.host.tables.state_for(std::slice::from_ref(&query))?;
-            existing = Some(pivotwell_dialect::plan(&state, query).await?);
-        }
-        let plan = insertion.assign(plan, defaults, existing)?;
+        let defaults = self.defaults(insertion, plan.schema().fields().len()).await?;
+        let existing = self.existing_rows(insertion).await?;
+        let reads_table = existing.is_some();
+        let plan = insertion.check_keys(insertion.assign(plan, defaults)?, existing)?;
         let Planned { state, plan, .. } = self.optimize(state, plan)?;
-        lower(&plan, &state).await
+        let lowered = lower(&plan, &state).await?;
+        if reads_table { self.hidden_unless_readable(lowered, insertion) } else { Ok(lowered) }
+    }
+
+    /// See [`Insertion::defaults`].
+    pub(super) async fn defaults(
+        &mut self,
+        insertion: &Insertion,
+        given: usize,
+    ) -> Result<Option<LogicalPlan>> {
+        let Some(query) = insertion.defaults(given)? else { return Ok(None) };
+        let pinned = self.pin_query(query).await?;
+        Ok(Some(self.bind(pinned).await.map_err(Error::unlocated)?.1))
+    }
+
+    /// See [`Insertion::existing_rows`].
+    pub(super) async fn existing_rows(&self, insertion: &Insertion) -> Result<Option<LogicalPlan>> {
+        let Some(query) = insertion.existing_rows()?.map(as_statement) else { return Ok(None) };
+        let (name, id) = (&insertion.table.definition.name, insertion.table.id);
+        let state =
+            self.host.tables.state_for(&[(name.clone(), id)], std::slice::from_ref(&query))?;
+        pivotwell_dialect::plan(&state.ok_or_else(|| conflict(name))?, query).await.map(Some)
+    }
+
+    /// For a write that reads its `target` whatever its user's rights. The profile would count the rows.
+    pub(super) fn hidden_unless_readable(
+        &self,
+        mut write: Lowered,
+        target: &Insertion,
+    ) -> Result<Lowered> {
+        let (directory, who) = (self.host.tables.directory()?, self.principal()?);
+        if !directory.entry_of(&target.table).is_some_and(|it| directory.is_open_to(&who, it)) {
+            write.hide_rows_of(&target.table.definition.name);
+        }
+        Ok(write)
     }
 
     fn kind(&self) -> Result<Kind> {
         let no_write = || Error::internal("a statement writes no table");
         let Parsed::Statement(statement) = self.statement.syntax()? else { return Err(no_write()) };
-        match *statement {
+        let (with, statement) = match pivotwell_dialect::change_after_with(&statement) {
+            Some((with, change)) => (Some(with.clone()), change.clone()),
+            None => (None, *statement),
+        };
+        match statement {
             ast::Statement::CreateTable(create) => {
                 parameters::check_none(&create.columns)?;
-                let origin = pivotwell_dialect::origin(
-                    &self.viewer.variables.time_zone(),
-                    self.viewer.times,
-                );
-                Creation::of(create, &self.statement.text, &origin)
+
+                let (directory, written) =
+                    (self.host.tables.directory()?, written_name(&create.name)?);
+                let name = directory.place(&self.principal()?, &written, create.temporary)?;
+                Creation::of(create, &name, &self.statement.text, &self.origin())
                     .map(|(it, source)| Kind::Create(it, source))
             }
-            ast::Statement::Insert(insert) => {
-                self.host.tables.insertion(insert).map(|(it, query)| Kind::Insert(it, query))
+            ast::Statement::Insert(insert) if insert.on.is_none() && insert.returning.is_none() => {
+                self.host
+                    .tables
+                    .insertion(with, insert, &self.principal()?)
+                    .map(|(it, query)| Kind::Insert(it, query))
             }
-            _ => Err(no_write()),
+            change => Ok(Kind::Modify(
+                self.host.tables.modification(with, change, &self.principal()?)?.into(),
+            )),
         }
     }
 }

@@ -8,18 +8,32 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use itertools::Itertools;
+<<<<<<< main
 use pivotwell_catalog::{
     KeysInDoubt, Scope, Table, conflict, is_conflict, keys_conflict, unproven,
 };
 use pivotwell_dialect::{SCHEMA, quote_identifier};
+||||||| base
+use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict};
+use pivotwell_dialect::{SCHEMA, quote_identifier};
+=======
+use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict, not_gathered};
+use pivotwell_dialect::quote_identifier;
+>>>>>>> growth
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 
 use super::Kind;
 use super::log::LoggedChanges;
 use super::remaking::Suspects;
+<<<<<<< main
 use crate::session::merging::AUTHOR;
 use crate::session::query::APPLICATION;
+||||||| base
+=======
+use crate::session::clustering::is_rows_sorted;
+>>>>>>> growth
 use crate::session::statement::Command;
+use crate::session::stored_limit::StoredLimit;
 use crate::session::{Outcome, Parameter, Session, Statement};
 use crate::storage::lost_file;
 
@@ -52,6 +66,8 @@ impl Session {
         if !is_control && !self.has_failed() {
             self.remake_lost_files(Suspects::Unreachable).await?;
         }
+        let writes_alone = is_alone && matches!(statement.command, Command::Write { .. });
+        let (_writer, is_busy) = writes_alone.then(|| self.engine.gathering.count_writer()).unzip();
         let mut tries = 0;
         loop {
             let began = Instant::now();
@@ -62,6 +78,8 @@ impl Session {
                 transaction.tables = self.engine.tables.begin(Scope::Statement);
                 transaction.tables.catalog().set_query_reads(reads);
                 transaction.writes.clear();
+                transaction.may_gather = is_busy == Some(true) && tries == 1 && !statement.may_act;
+                transaction.computed = None;
             }
             self.assignments = Default::default();
             let mut outcome = match self.run(statement, parameters.clone()).await {
@@ -76,13 +94,21 @@ impl Session {
             let commits = is_done && is_last && !self.in_transaction();
             if commits {
                 let term = write.as_ref().map(|it| it.record.owned.term);
-                outcome = self.try_to_commit(term).await.and(outcome);
+                outcome = match self.note_reply(&outcome).await {
+                    Ok(()) => self.try_to_commit(term).await.and(outcome),
+                    Err(error) => Err(error),
+                };
             } else if is_done && statement.command.is_undone_by_rollback() {
                 // A request to cancel may have come while it could not be interrupted.
                 outcome = self.interrupt.guard(std::future::ready(outcome)).await;
             }
             let creates = write.as_ref().is_some_and(|it| it.creates);
             match write {
+                Some(write) if outcome.as_ref().is_err_and(|it| *it == not_gathered()) => {
+                    if let Some(transaction) = &mut self.transaction {
+                        transaction.ungathered = Some(write.record);
+                    }
+                }
                 // A commit has itself told the history that the query finished.
                 Some(write) if commits => drop(write.record(outcome.as_ref().err()).await),
                 Some(write) => {
@@ -118,6 +144,11 @@ impl Session {
                     is_alone && (is_conflict(error) || came_second(error)) && tries < most_tries
                 }
             };
+            // It was found as the statement's tables were pinned, so nothing has run yet.
+            if !is_control && !commits && outcome.as_ref().is_err_and(is_rows_sorted) {
+                self.follow_sorted_rows().await?;
+                continue;
+            }
             if !outcome.as_ref().is_err_and(is_in_vain) {
                 return outcome;
             }
@@ -144,7 +175,11 @@ impl Session {
     /// Ends the transaction only if it commits. `term` is that of a query that ends with it.
     async fn try_to_commit(&mut self, term: Option<Term>) -> Result<()> {
         self.check_leaves_no_setting()?;
+        self.check_no_changes_lost()?;
         let has_changes = self.tables().catalog().has_changes();
+        if has_changes {
+            self.identify_commit()?;
+        }
         // Only a commit that is known to have failed lets the history call these rolled back.
         let writes = self.transaction.as_mut().map(|it| std::mem::take(&mut it.uncommitted.terms));
         let logged = LoggedChanges::of(self.tables().catalog());
@@ -176,7 +211,9 @@ impl Session {
         self.remake_lost_files(Suspects::Unreachable).await?;
         let mut outcome = self.commit_changes(term).await;
         for _ in 0..MOST_TRIES {
-            if outcome != Err(lost_file()) || !self.remake_lost_files(Suspects::All).await? {
+            if outcome.as_ref().is_err_and(is_rows_sorted) {
+                self.follow_sorted_rows().await?;
+            } else if outcome != Err(lost_file()) || !self.remake_lost_files(Suspects::All).await? {
                 break;
             }
             outcome = self.commit_changes(term).await;
@@ -185,18 +222,34 @@ impl Session {
     }
 
     async fn commit_changes(&mut self, term: Option<Term>) -> Result<()> {
+        let _no_sort_commits = self.lock_for_deletes().await?;
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
         transaction.snapshot = None;
         let (catalog, writes) = (transaction.tables.catalog().clone(), transaction.writes.clone());
         // Locking a user out must not wait for workers. It takes effect now, and is confirmed later.
         if !catalog.only_withdraws_access() {
             self.interrupt.guard(self.engine.storage.await_commit_quorum()).await?;
+            let (is_admin, catalog, engine) =
+                (self.identity.admin, catalog.clone(), self.engine.clone());
+            let checking =
+                async move { StoredLimit::check_commit(is_admin, &catalog, &engine.quotas) };
+            self.interrupt.guard(self.engine.threads.run(checking)).await?;
         }
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
+<<<<<<< main
         let author = Some(self.admission.author(&self.identity));
         let mut first = committing();
         if transaction.kind != Kind::Statement {
             self.interrupt.guard(first.secure()).await?;
+||||||| base
+        if transaction.kind == Kind::Statement {
+            return committing().commit(term).await;
+=======
+        if let Some(computed) = transaction.computed.take() {
+            return self.commit_gathered(computed, term).await;
+        } else if transaction.kind == Kind::Statement {
+            return committing().commit(term).await;
+>>>>>>> growth
         }
         let mut outcome = first.commit(author.clone(), term).await;
         if outcome != Err(keys_conflict()) {
@@ -257,12 +310,22 @@ impl Session {
             let columns = columns.map(|name| quote_identifier(name)).collect_vec();
             let (list, known) = (columns.join(", "), columns.join(" IS NOT NULL AND "));
             let sql = format!(
-                "SELECT 1 FROM {SCHEMA}.{} WHERE {known} IS NOT NULL \
+                "SELECT 1 FROM {} WHERE {known} IS NOT NULL \
                  GROUP BY {list} HAVING count(*) > 1 LIMIT 1",
-                quote_identifier(name)
+                table.definition.sql_name()
             );
+<<<<<<< main
             let text = format!("-- check the keys of {name}");
             if APPLICATION.scope(AUTHOR, self.rows_of(&sql, &text)).await?.is_empty() {
+||||||| base
+            if self.rows_of(&sql, &format!("-- check the keys of {name}")).await?.is_empty() {
+=======
+            if self
+                .rows_of(&sql, &format!("-- check the keys of {name}"), Some(table.id))
+                .await?
+                .is_empty()
+            {
+>>>>>>> growth
                 continue;
             }
             let detail =

@@ -7,7 +7,8 @@
 use std::slice::from_ref;
 use std::sync::{Arc, Weak};
 
-use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals, WrittenFile};
+use pivotwell_protocol::{Result, Rows, Settings, SqlState, Totals};
+use pivotwell_snapshot::WrittenFile;
 use pivotwell_sql::lower::Lowered;
 
 use super::Transaction;
@@ -47,7 +48,12 @@ impl Session {
         if recipes.len() == MOST_RECIPES {
             return;
         }
-        let files: usize = rows.query.tables.iter().map(|table| table.files.len()).sum();
+        let files: usize = rows
+            .query
+            .tables
+            .iter()
+            .map(|table| table.files.files().summary().files as usize)
+            .sum();
         let bytes = rows.program.encode().len() + files * BYTES_A_FILE;
         if recipes.iter().map(|it| it.bytes).sum::<usize>() + bytes <= MOST_BYTES {
             let (write, settings) = (Arc::downgrade(write), self.variables.settings.clone());
@@ -89,6 +95,7 @@ impl Session {
         }
         let text = "-- write again the files that a transaction has lost";
         let writer = Writer {
+            limit: None,
             record: Record::begin(&self.engine, AUTHOR, AUTHOR, text, false).await?,
             engine: self.engine.clone(),
             tables,

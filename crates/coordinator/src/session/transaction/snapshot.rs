@@ -1,25 +1,22 @@
 //! What each name meant when a repeatable transaction made its first query.
 //!
-//! Rows are only ever added to a stored table, and a table that is replaced gets a new id. So a query
-//! has the snapshot's rows if its views are the same, its tables have the same ids, and none has been
-//! added to, however the files were compacted since. The files of an external table are noted when it
+//! A stored table that is replaced gets a new id. So a query
+//! has the snapshot's rows if its views are the same, its tables have the same ids, and none has gained
+//! or lost rows, however the files were compacted since. The files of an external table are noted when it
 //! is first read.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use datafusion::sql::resolve::resolve_table_references;
-use datafusion::sql::sqlparser::ast::Query;
-use pivotwell_catalog::{Catalog, Contents, Table, Views, conflict};
-use pivotwell_dialect::{SCHEMA, name_with_queries_in, relations_of_view, to_error};
+use pivotwell_catalog::{Catalog, Contents, Manifest, Manifests, RelationKind, Table, conflict};
 use pivotwell_protocol::Result;
 use pivotwell_sql::tables::remote::{Listings, RemoteTables};
 
-use crate::session::statement::as_statement;
+use crate::session::resolver::ViewVersions;
 
 pub struct Snapshot {
     revision: u64,
     contents: Contents,
+    manifests: Arc<Manifests>,
     pub listings: Arc<Listings>,
 }
 
@@ -30,25 +27,49 @@ impl Snapshot {
         Ok(Self {
             revision: catalog.revision(),
             contents: catalog.contents()?,
+            manifests: catalog.manifests()?,
             listings: Arc::default(),
         })
     }
 
-    /// For [`check_views`].
-    pub fn views(&self) -> Arc<Views> {
-        self.contents.views.clone()
+    /// The resolver holds each view that a query reads to these.
+    pub fn views(&self) -> ViewVersions {
+        let directory = &self.contents.directory;
+        let views = directory.relations().filter_map(|it| match &it.kind {
+            RelationKind::View(links) => {
+                Some((directory.name_of(it).to_string(), links.body.clone()))
+            }
+            _ => None,
+        });
+        views.collect()
+    }
+
+    /// Whether a compaction has dropped or sorted rows since, which changes what a seeded sample takes.
+    fn is_renumbered(&self, table: i64, now: &Manifest) -> bool {
+        let rows = |manifest: &Manifest| manifest.files.summary().rows;
+        self.manifests.tables.get(&table).is_none_or(|then| rows(then) != rows(now))
+            || now.files.added_since(self.revision + 1).any(|entry| entry.record.level > 0)
     }
 
     /// `read` has the tables that a query has pinned. It may wait for the catalog.
-    pub fn check(&self, catalog: &Catalog, read: &[Arc<Table>]) -> Result<()> {
+    pub fn check(
+        &self,
+        catalog: &Catalog,
+        read: &[Arc<Table>],
+        takes_a_sample: bool,
+    ) -> Result<()> {
         let manifests = catalog.manifests()?;
         let has_changed = |table: &&Arc<Table>| {
             self.contents.tables.get(&table.definition.name).is_none_or(|then| then.id != table.id)
-                || manifests.tables.get(&table.id).is_some_and(|it| it.appended > self.revision)
+                || manifests.tables.get(&table.id).is_some_and(|it| {
+                    it.appended > self.revision
+                        || takes_a_sample && self.is_renumbered(table.id, it)
+                })
         };
         read.iter().find(has_changed).map_or(Ok(()), |table| Err(conflict(&table.definition.name)))
     }
 }
+<<<<<<< main
 
 /// Fails if `query` reads a view, by however many others, that is not what it was in the snapshot.
 pub fn check_views(query: &Query, catalog: &RemoteTables) -> Result<()> {
@@ -77,3 +98,32 @@ pub fn check_views(query: &Query, catalog: &RemoteTables) -> Result<()> {
     }
     Ok(())
 }
+||||||| base
+
+/// Fails if `query` reads a view, by however many others, that is not what it was `then`.
+pub fn check_views(query: &Query, then: &Views, now: &Views) -> Result<()> {
+    if then == now {
+        return Ok(());
+    }
+    let mut query = Box::new(query.clone());
+    name_with_queries_in(&mut query)?;
+    let (named, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
+    let named = named.iter().filter(|it| it.schema().is_none_or(|schema| schema == SCHEMA));
+    let named = Vec::from_iter(named.map(|it| it.table().to_owned()));
+    // The error names only what the query does, since its user may not know what a view reads.
+    for written in named {
+        let (mut open, mut seen) = (vec![written.clone()], BTreeSet::new());
+        while let Some(name) = open.pop() {
+            let [was, is] = [then, now].map(|views| views.get(&name).map(|view| &view.query));
+            if was != is {
+                return Err(conflict(&written));
+            }
+            if let Some(query) = is.filter(|_| seen.insert(name.clone())) {
+                open.extend(relations_of_view(query)?);
+            }
+        }
+    }
+    Ok(())
+}
+=======
+>>>>>>> growth

@@ -6,7 +6,7 @@ use datafusion::common::Result;
 use pivotwell_protocol::SqlState;
 use serde_json::value::RawValue;
 
-use super::{as_text, elements, kind, members, parse, without_nul};
+use super::{as_text, elements, kind, members, parse, quoted, without_nul};
 use crate::error::{out_of_range, raise};
 use crate::functions::arguments::failure;
 
@@ -38,13 +38,12 @@ fn write(value: &RawValue, depth: usize, out: &mut String) -> Result<()> {
         let message = format!("jsonb may have at most {DEEPEST} levels");
         return Err(failure(SqlState::STATEMENT_TOO_COMPLEX, message));
     }
-    let quoted = |text: String| serde_json::Value::String(text).to_string();
     let (brackets, parts): (_, Vec<_>) = match kind(value) {
         "array" => (['[', ']'], elements(value)?.into_iter().map(|it| (None, it)).collect()),
         "object" => (['{', '}'], sorted(value)?.map(|(key, it)| (Some(key), it)).collect()),
         scalar => {
             *out += &match scalar {
-                "string" => quoted(as_text(value)?.unwrap_or_default()),
+                "string" => quoted(&as_text(value)?.unwrap_or_default()),
                 "number" => plain_number(value.get())?,
                 _ => value.get().into(),
             };
@@ -55,7 +54,7 @@ fn write(value: &RawValue, depth: usize, out: &mut String) -> Result<()> {
     for (at, (key, part)) in parts.into_iter().enumerate() {
         *out += if at > 0 { ", " } else { "" };
         if let Some(key) = key {
-            *out += &(quoted(without_nul(key)?) + ": ");
+            *out += &(quoted(&without_nul(key)?) + ": ");
         }
         write(part, depth + 1, out)?;
     }

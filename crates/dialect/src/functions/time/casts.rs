@@ -25,7 +25,13 @@ use crate::functions::{Function, as_given, define};
 
 pub const ALL: [&Function; 2] = [&CAST_TIME, &TRY_CAST_TIME];
 
+<<<<<<< main
 /// `cast_time(value, like, zone, …)` has the type of `like`.
+||||||| base
+/// `cast_time(value, like, zone)` has the type of `like`.
+=======
+/// `cast_time(value, like, zone)` has the type of `like`. With a fourth argument, it reads the day first.
+>>>>>>> growth
 pub static CAST_TIME: Function = LazyLock::new(|| {
     define("cast_time", as_given, type_of_like, |args, to| in_zone(args, to, false))
 });
@@ -43,7 +49,9 @@ fn type_of_like(types: &[DataType]) -> Result<DataType> {
 
 fn in_zone(args: &[ArrayRef], to: &DataType, is_attempt: bool) -> Result<ArrayRef> {
     let zone = args.get(2).and_then(|zone| zone.as_string_view_opt()?.iter().next().flatten());
-    cast_time(&args[0], to, &zone_named(zone.unwrap_or("UTC"))?, is_attempt)
+    let mut zone = zone_named(zone.unwrap_or("UTC"))?;
+    zone.day_first = args.len() > 3;
+    cast_time(&args[0], to, &zone, is_attempt)
 }
 
 pub fn cast_time(
@@ -228,7 +236,7 @@ impl Rows<'_> {
     fn read(&self, kind: Kind, zone: &Zone) -> Result<ArrayRef> {
         let texts = cast(self.values, &DataType::Utf8View)?;
         let (texts, to) = (texts.as_string_view(), self.to);
-        let written = |row| read_timestamp(texts.value(row), kind.name());
+        let written = |row| read_timestamp(texts.value(row), kind.name(), zone.day_first);
         match kind {
             Kind::Span => self.spans(|row| read_interval(texts.value(row), None)),
             Kind::Time => self.wholes(|row| in_unit(read_time(texts.value(row))?, 0, to)),

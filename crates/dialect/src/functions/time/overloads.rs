@@ -16,6 +16,7 @@ use super::Kind::{self, *};
 use super::Overload;
 use super::call::Call;
 use super::fields::{date_part, date_trunc, extract};
+use super::units;
 use crate::error::raise;
 
 const fn of(
@@ -55,6 +56,15 @@ pub const OVERLOADS: &[Overload] = &[
     of("time_multiply", &[Span, Float], Span, |call| scale(call, Interval::times)),
     of("time_multiply", &[Float, Span], Span, |call| scale(call, Interval::times)),
     of("time_divide", &[Span, Float], Span, |call| scale(call, Interval::divided_by)),
+    of("time_shift", &[Clock, Span], Clock, shift::<1>),
+    of("time_shift", &[Instant, Span], Instant, shift::<1>),
+    of("time_shift", &[Date, Span], Date, shift_date),
+    of("time_boundaries", &[Text, Clock, Clock], Count, |call| units::count(call, units::boundaries)),
+    of("time_boundaries", &[Text, Instant, Instant], Count, |call| units::count(call, units::boundaries)),
+    of("date_sub", &[Text, Clock, Clock], Count, |call| units::count(call, units::whole)),
+    of("date_sub", &[Text, Instant, Instant], Count, |call| units::count(call, units::whole)),
+    of("time_difference", &[Text, Clock, Clock], Count, |call| units::count(call, units::agreed)),
+    of("time_difference", &[Text, Instant, Instant], Count, |call| units::count(call, units::agreed)),
     of("time_negate", &[Span], Span, |call| change(call, Interval::negated)),
     of("time_round", &[Span, Int], Span, round),
     of("time_round", &[Time, Int], Time, round),
@@ -163,6 +173,15 @@ fn shift<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {
     }
 }
 
+/// `dateadd` of days or longer units, after which a date is still one.
+fn shift_date(call: &Call) -> Result<ArrayRef> {
+    let (date, span) = (call.whole(0), call.span(1));
+    call.map(|row| {
+        let midnight = timestamp_from(date(row), |days| checked_timestamp(days, 0))?;
+        date_from(span(row).after(midnight, &Zone::UTC)?, |micros| micros.div_euclid(DAY))
+    })
+}
+
 fn at_time(call: &Call) -> Result<ArrayRef> {
     let (date, time) = sides(call, Date);
     let (date, time) = (call.whole(date), call.whole(time));
@@ -244,7 +263,7 @@ fn make_timestamp(call: &Call) -> Result<ArrayRef> {
     // An offset counts east here, as it does in the text of a timestamp.
     let zone = |name: &str| match name.as_bytes() {
         [b'+' | b'-', b'0'..=b'9', ..] => {
-            read_timestamp(&format!("1970-01-01 00:00 {name}"), "time zone")
+            read_timestamp(&format!("1970-01-01 00:00 {name}"), "time zone", false)
                 .and_then(|midnight| Ok(Zone::east(-midnight.instant(&Zone::UTC)?)))
         }
         [b'0'..=b'9', ..] => Err(invalid("a numeric time zone must begin with \"-\" or \"+\"")),
@@ -315,7 +334,7 @@ fn from_epoch(call: &Call) -> Result<ArrayRef> {
     let text = call.text(0);
     call.map(|row| match text(row).trim().parse() {
         Ok(seconds) => instant(seconds),
-        Err(_) => read_timestamp(text(row), Instant.name())?.instant(call.session_zone()),
+        Err(_) => read_timestamp(text(row), Instant.name(), false)?.instant(call.session_zone()),
     })
 }
 

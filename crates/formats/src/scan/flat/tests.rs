@@ -1,10 +1,11 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    BinaryArray, Date32Array, Decimal128Array, Float64Array, Int64Array, RecordBatch, StringArray,
-    UInt32Array,
+    BinaryArray, Date32Array, Decimal128Array, Float64Array, Int16Array, Int32Array, Int64Array,
+    RecordBatch, StringArray, UInt32Array,
 };
 use arrow::compute::{cast, take};
+use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader};
@@ -28,6 +29,9 @@ fn random_file(random: &mut ChaCha8Rng) -> (RecordBatch, Bytes, ArrowReaderMetad
     let numbers: Vec<_> = runs.take(ROWS).collect();
     let all = || numbers.iter().copied();
     let text = |n: i64| [&n.to_string(), "é"][usize::from(n % 97 == 5)].repeat(n as usize % 31);
+    // Differences of every width, and ones that wrap around.
+    let shift = random.random_range(0..64);
+    let spread = |n: i64| n.wrapping_mul(0x2545_f491_4f6c_dd1d) >> shift;
     let decimals = |precision| {
         let values = Decimal128Array::from_iter(all().map(|n| n.map(i128::from)));
         Arc::new(values.with_precision_and_scale(precision, 2).unwrap()) as ArrayRef
@@ -41,6 +45,10 @@ fn random_file(random: &mut ChaCha8Rng) -> (RecordBatch, Bytes, ArrowReaderMetad
         decimals(9),
         decimals(18),
         decimals(25),
+        Arc::new(BooleanArray::from_iter(all().map(|n| n.map(|n| n % 3 == 0)))),
+        Arc::new(Int16Array::from_iter(all().map(|n| n.map(|n| n as i16)))),
+        Arc::new(Int64Array::from_iter(all().map(|n| n.map(spread)))),
+        Arc::new(Int32Array::from_iter(all().map(|n| n.map(|n| spread(n) as i32)))),
     ];
     let batch = RecordBatch::try_from_iter(('a'..).map(String::from).zip(columns)).unwrap();
     let codecs = [Compression::SNAPPY, Compression::UNCOMPRESSED, Compression::LZ4_RAW];
@@ -53,6 +61,12 @@ fn random_file(random: &mut ChaCha8Rng) -> (RecordBatch, Bytes, ArrowReaderMetad
         .set_dictionary_page_size_limit(1 << random.random_range(8..20))
         .set_write_batch_size(50)
         .set_data_page_row_count_limit(random.random_range(50..2 * ROWS));
+    let integers = ["a", "b", "f", "g", "j", "k", "l"].into_iter();
+    let properties = integers.filter(|_| random.random()).fold(properties, |properties, name| {
+        properties.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED)
+    });
+    let booleans = [Encoding::PLAIN, Encoding::RLE][random.random_range(0..2)];
+    let properties = properties.set_column_encoding("i".into(), booleans);
     let mut writer =
         ArrowWriter::try_new(vec![], batch.schema(), Some(properties.build())).unwrap();
     writer.write(&batch).unwrap();
@@ -64,7 +78,7 @@ fn random_file(random: &mut ChaCha8Rng) -> (RecordBatch, Bytes, ArrowReaderMetad
 
 #[test]
 fn any_runs_of_rows_are_those_that_were_written() {
-    for seed in 0..150 {
+    for seed in 0..400 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (batch, file, footer) = random_file(random);
         for (root, written) in batch.columns().iter().enumerate() {
@@ -72,20 +86,42 @@ fn any_runs_of_rows_are_those_that_were_written() {
                 FlatColumn::open(&file, &footer, 0, root, usize::MAX).unwrap().unwrap();
             let (longest, mut at) = (1 << random.random_range(1..12), 0);
             while at < ROWS {
-                let (mut runs, mut rows) = (Vec::new(), Vec::new());
+                let mut rows = Vec::new();
                 for _ in 0..random.random_range(1..8) {
                     let row_count = random.random_range(0..longest).min(ROWS - at);
-                    let skip = random.random_bool(0.4);
-                    rows.extend((at as u32..).take(if skip { 0 } else { row_count }));
-                    runs.push(RowSelector { row_count, skip });
+                    let share = [0.0, 0.0, 0.05, 0.6, 1.0, 1.0][random.random_range(0..6)];
+                    rows.extend(
+                        (at as u32..).take(row_count).filter(|_| random.random_bool(share)),
+                    );
                     at += row_count;
                 }
-                let read = column.read(&runs, rows.len()).unwrap();
+                if rows.is_empty() {
+                    continue;
+                }
+                let read = column.read(&rows.clone().into()).unwrap();
                 let read = expand(&read, column.data_type()).unwrap();
                 read.to_data().validate_full().unwrap();
                 let expected = take(written, &UInt32Array::from(rows), None).unwrap();
                 assert_eq!(&read, &cast(&expected, column.data_type()).unwrap(), "seed {seed}");
             }
+        }
+    }
+}
+
+#[test]
+fn nearly_all_rows_and_nearly_none_are_those_that_were_written() {
+    for seed in 0..200 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (batch, file, footer) = random_file(random);
+        let share = [0.003, 0.01, 0.97, 0.995][seed as usize % 4];
+        let is_wanted = |&row: &u32| row == ROWS as u32 - 1 || random.random_bool(share);
+        let rows = UInt32Array::from(Vec::from_iter((0..ROWS as u32).filter(is_wanted)));
+        for (root, written) in batch.columns().iter().enumerate() {
+            let mut column =
+                FlatColumn::open(&file, &footer, 0, root, usize::MAX).unwrap().unwrap();
+            let read = column.read(&rows.values().to_vec().into()).unwrap();
+            let expected = cast(&take(written, &rows, None).unwrap(), column.data_type()).unwrap();
+            assert_eq!(&expand(&read, column.data_type()).unwrap(), &expected, "seed {seed}");
         }
     }
 }
@@ -101,11 +137,14 @@ fn a_damaged_page_gives_an_error_or_a_sound_array() {
             for _ in 0..3 {
                 bytes[random.random_range(start..start + length) as usize] = random.random();
             }
-            let mut column = FlatColumn::open(&Bytes::from(bytes), &footer, 0, root, 1 << 30);
-            let column = column.as_mut().unwrap().as_mut().unwrap();
-            match column.read(&[RowSelector::select(ROWS)], ROWS) {
-                Ok(read) => read.to_data().validate_full().unwrap(),
-                Err(_) => errors += 1,
+            let bytes = Bytes::from(bytes);
+            for step in [1, 3, 20] {
+                let mut column = FlatColumn::open(&bytes, &footer, 0, root, 1 << 30);
+                let column = column.as_mut().unwrap().as_mut().unwrap();
+                match column.read(&Vec::from_iter((0..ROWS as u32).step_by(step)).into()) {
+                    Ok(read) => read.to_data().validate_full().unwrap(),
+                    Err(_) => errors += usize::from(step == 1),
+                }
             }
         }
     }

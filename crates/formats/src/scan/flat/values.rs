@@ -3,161 +3,255 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, BinaryViewArray, DictionaryArray, NullBufferBuilder, StringViewArray,
-    UInt32Array, make_array, make_view,
+    ArrayData, ArrayRef, BinaryViewArray, DictionaryArray, Int32Array, NullBufferBuilder,
+    StringViewArray, UInt32Array, make_array,
 };
 use arrow::buffer::{Buffer, MutableBuffer, NullBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowNativeType, DataType};
-use bytes::{Buf, Bytes};
-use parquet::errors::ParquetError;
+use arrow::datatypes::{ArrowNativeType, DataType, Int16Type};
+use bytes::Bytes;
+use pivotwell_runtime::simd;
 
+use super::differences::{Differences, Integer};
+use super::views::TextBuffers;
 use super::{Result, damaged};
 use crate::scan::hybrid::Hybrid;
 
-/// Below this share of NULLs, the values between them are worth copying as stretches.
-const FEW_NULLS_ONE_IN: usize = 12;
+/// Below one wanted value in this many, each is picked out by itself.
+const SPARSE_ONE_IN: usize = 16;
+/// So many values are decoded at a time to pick some of them, which keeps them in the first cache.
+const STRETCH: usize = 1024;
+/// Skipping so many values costs less than decoding them, although it ends the stretch.
+const WIDE_GAP: u32 = 192;
 
 /// How a value is written in a plain page.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Plain {
     /// As it is in an array of this type.
     Native(DataType),
+    /// A `smallint`, in four bytes.
+    SmallInteger,
     /// A decimal of this type, in so many bytes, the highest first.
     BigEndian(DataType, usize),
     /// After its length.
-    Bytes { is_text: bool },
+    Bytes { is_text: bool, checks_utf8: bool },
+    /// A boolean, which is read as a code into a dictionary of false and true.
+    Bit,
 }
 
 impl Plain {
-    pub fn skip(&self, page: &mut Bytes, count: usize) -> Result<()> {
-        let bytes = match self {
-            Self::Native(_) => count * self.width(),
-            Self::BigEndian(_, width) => count * width,
-            Self::Bytes { .. } => (0..count).try_fold(0, |at, _| end_of_value(page, at))?,
-        };
-        if bytes > page.len() {
-            return Err(damaged());
-        }
-        page.advance(bytes);
-        Ok(())
-    }
-
-    /// Of a value in its array.
+    /// Of a value while it is collected.
     fn width(&self) -> usize {
         match self {
             Self::Native(data_type) => data_type.primitive_width().unwrap_or(0),
-            _ => size_of::<u128>(),
+            Self::SmallInteger | Self::Bit => size_of::<u32>(),
+            Self::BigEndian(..) | Self::Bytes { .. } => size_of::<u128>(),
         }
     }
 }
 
-#[inline(always)]
-fn end_of_value(page: &[u8], at: usize) -> Result<usize> {
-    let length = page.get(at..).and_then(<[u8]>::first_chunk).ok_or_else(damaged)?;
-    let end = at + 4 + u32::from_le_bytes(*length) as usize;
-    if end > page.len() { Err(damaged()) } else { Ok(end) }
+/// The values of a page that have not been passed yet.
+pub(super) enum Body {
+    Coded(Hybrid),
+    Differences(Box<Differences>),
+    Plain { page: Buffer, position: usize },
 }
 
-/// Rows from pages that are all plain, or all coded. A NULL has no value until they are finished.
+impl Body {
+    pub fn plain(page: Bytes) -> Self {
+        Self::Plain { page: page.into(), position: 0 }
+    }
+}
+
+/// Which values of a [`Body`] to read. It then goes on after the last of them.
+#[derive(Clone, Copy)]
+pub(super) enum Picks<'a> {
+    Run {
+        skip: usize,
+        count: usize,
+    },
+    /// In ascending order.
+    Offsets(&'a [u32]),
+}
+
+impl Picks<'_> {
+    pub fn count(self) -> usize {
+        match self {
+            Self::Run { count, .. } => count,
+            Self::Offsets(offsets) => offsets.len(),
+        }
+    }
+
+    /// How many values are read or skipped.
+    pub fn passed(self) -> usize {
+        match self {
+            Self::Run { skip, count } => skip + count,
+            Self::Offsets(offsets) => offsets.last().map_or(0, |&last| last as usize + 1),
+        }
+    }
+}
+
+/// Rows from pages that are all coded, or none. A NULL has no value until they are finished.
 pub(super) struct Values {
     pub present: NullBufferBuilder,
-    codes: Vec<u32>,
-    plain: MutableBuffer,
-    /// What views point into.
-    pages: Vec<Buffer>,
+    /// Codes, numbers or views.
+    dense: MutableBuffer,
+    texts: TextBuffers,
     most_rows: usize,
+}
+
+/// Makes room for `count` more values. The caller writes all of them, or fails and drops `dense`.
+fn grow<T: ArrowNativeType>(dense: &mut MutableBuffer, most: usize, count: usize) -> &mut [T] {
+    let start = dense.len() / size_of::<T>();
+    dense.reserve((most - start).max(count) * size_of::<T>());
+    // SAFETY: the room is reserved, any bits are a `T`, and no value is read before it is written.
+    unsafe { dense.set_len((start + count) * size_of::<T>()) };
+    &mut dense.typed_data_mut()[start..]
+}
+
+/// Decodes the stretches that have `offsets`, with `decode(values to skip, stretch)`.
+fn pick_from_stretches<T: ArrowNativeType>(
+    mut offsets: &[u32],
+    mut picked: &mut [T],
+    mut decode: impl FnMut(usize, &mut [T]) -> Result<()>,
+) -> Result<()> {
+    let (mut stretch, mut passed) = ([T::default(); STRETCH], 0);
+    while let Some(&first) = offsets.first() {
+        let near = &offsets[..offsets.len().min(STRETCH)];
+        let mut count = near.partition_point(|&offset| offset - first < STRETCH as u32);
+        if count <= 2 * STRETCH / WIDE_GAP as usize {
+            let before_gap = near[..count].windows(2).position(|it| it[1] - it[0] > WIDE_GAP);
+            count = before_gap.map_or(count, |last| last + 1);
+        }
+        let end = offsets[count - 1] + 1;
+        decode((first - passed) as usize, &mut stretch[..(end - first) as usize])?;
+        pick(&stretch, &offsets[..count], &mut picked[..count]);
+        (offsets, picked, passed) = (&offsets[count..], &mut picked[count..], end);
+    }
+    Ok(())
+}
+
+/// `stretch` begins with the value at the first of `offsets`.
+#[inline(always)]
+fn pick<T: Copy>(stretch: &[T; STRETCH], offsets: &[u32], picked: &mut [T]) {
+    const BLOCK: usize = 16;
+    let first = offsets[0];
+    let one_by_one = |picked: &mut [T], offsets: &[u32]| {
+        for (value, offset) in picked.iter_mut().zip(offsets) {
+            *value = stretch[(offset - first) as usize % STRETCH];
+        }
+    };
+    let unwanted = (offsets[offsets.len() - 1] - first) as usize + 1 - offsets.len();
+    if unwanted * 2 * BLOCK > offsets.len() {
+        return one_by_one(picked, offsets);
+    }
+    // Scattered deletes and weak filters leave out few rows, so most blocks can be copied whole.
+    let (picked, offsets) = (picked.as_chunks_mut::<BLOCK>(), offsets.as_chunks::<BLOCK>());
+    for (block, offsets) in picked.0.iter_mut().zip(offsets.0) {
+        match offsets[BLOCK - 1] - offsets[0] < BLOCK as u32 {
+            true => block.copy_from_slice(&stretch[(offsets[0] - first) as usize..][..BLOCK]),
+            false => one_by_one(block, offsets),
+        }
+    }
+    one_by_one(picked.1, offsets.1);
+}
+
+fn read_differences<T: Integer + ArrowNativeType>(
+    page: &mut Differences,
+    picks: Picks<'_>,
+    values: &mut [T],
+) -> Result<()> {
+    let mut decode = |skip, values: &mut [T]| page.skip(skip).and_then(|()| page.read(values));
+    match picks {
+        Picks::Run { skip, .. } => decode(skip, values),
+        Picks::Offsets(offsets) => pick_from_stretches(offsets, values, decode),
+    }
+}
+
+fn read_codes(page: &mut Hybrid, picks: Picks<'_>, codes: &mut [u32]) -> Result<()> {
+    let mut decode = |skip, codes: &mut [u32]| page.skip(skip).and_then(|()| page.read(codes));
+    match picks {
+        Picks::Run { skip, .. } => decode(skip, codes),
+        Picks::Offsets(offsets) if offsets.len() * SPARSE_ONE_IN >= picks.passed() => {
+            pick_from_stretches(offsets, codes, decode)
+        }
+        Picks::Offsets(offsets) => page.pick(offsets, codes),
+    }
+}
+
+fn gather<const WIDTH: usize>(bytes: &[u8], offsets: &[u32], picked: &mut [u8]) {
+    let values = bytes.as_chunks::<WIDTH>().0;
+    let picked = picked.as_chunks_mut().0.iter_mut();
+    picked.zip(offsets).for_each(|(value, &offset)| *value = values[offset as usize]);
 }
 
 impl Values {
     pub fn new(most_rows: usize) -> Self {
-        let (present, plain) = (NullBufferBuilder::new(most_rows), MutableBuffer::new(0));
-        Self { present, codes: Vec::new(), plain, pages: Vec::new(), most_rows }
+        let (present, dense) = (NullBufferBuilder::new(most_rows), MutableBuffer::new(0));
+        Self { present, dense, texts: TextBuffers::default(), most_rows }
     }
 
-    pub fn read_codes(&mut self, page: &mut Hybrid, count: usize) -> Result<()> {
-        let start = self.codes.len();
-        self.codes.reserve_exact(self.most_rows - start);
-        self.codes.resize(start + count, 0);
-        page.read(&mut self.codes[start..])
-    }
-
-    /// `unread` is the end of `page`.
-    pub fn read_plain(
-        &mut self,
-        plain: &Plain,
-        page: &Buffer,
-        unread: &mut Bytes,
-        count: usize,
-    ) -> Result<()> {
-        self.plain.reserve(self.most_rows * plain.width() - self.plain.len());
-        let start = page.len() - unread.len();
-        if let Plain::Bytes { is_text } = plain {
-            let end = self.read_views(page, start, count, *is_text)?;
-            unread.advance(end - start);
-            return Ok(());
-        }
-        plain.skip(unread, count)?;
-        let bytes = &page[start..page.len() - unread.len()];
-        match plain {
-            Plain::BigEndian(_, width) => self.plain.extend(bytes.chunks_exact(*width).map(|it| {
-                let first = i128::from(it[0] as i8);
-                it[1..].iter().fold(first, |number, &byte| number << 8 | i128::from(byte))
-            })),
-            _ => self.plain.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    /// Returns where the values end.
-    fn read_views(
-        &mut self,
-        page: &Buffer,
-        start: usize,
-        count: usize,
-        is_text: bool,
-    ) -> Result<usize> {
-        let is_held = self.pages.last().is_some_and(|last| last.ptr_eq(page));
-        let index = self.pages.len() as u32 - u32::from(is_held);
-        let (bytes, mut at, mut longest) = (page.as_slice(), start, 0);
-        for _ in 0..count {
-            let end = end_of_value(bytes, at)?;
-            let (value, offset) = (&bytes[at + 4..end], at as u32 + 4);
-            self.plain.push(match (value.len() as u128, bytes[at + 4..].first_chunk()) {
-                (length @ ..=12, Some(&word)) => {
-                    (u128::from_le_bytes(word) & ((1 << (8 * length)) - 1)) << 32 | length
-                }
-                _ => make_view(value, index, offset),
-            });
-            (at, longest) = (end, longest.max(value.len()));
-        }
-        if longest > 12 && !is_held {
-            self.pages.push(page.clone());
-        }
-        let mut checked = if !is_text || bytes[start..at].is_ascii() { at } else { start };
-        while checked < at {
-            let end = end_of_value(bytes, checked)?;
-            if simdutf8::basic::from_utf8(&bytes[checked + 4..end]).is_err() {
-                return Err(ParquetError::General("a string is not UTF-8".into()));
+    pub fn read(&mut self, body: &mut Body, plain: &Plain, picks: Picks<'_>) -> Result<()> {
+        let (dense, most, count) = (&mut self.dense, self.most_rows, picks.count());
+        match (body, plain) {
+            (Body::Coded(page), _) => read_codes(page, picks, grow(dense, most, count)),
+            (Body::Differences(page), _) if plain.width() == size_of::<i32>() => {
+                read_differences::<i32>(page, picks, grow(dense, most, count))
             }
-            checked = end;
+            (Body::Differences(page), _) => {
+                read_differences::<i64>(page, picks, grow(dense, most, count))
+            }
+            (Body::Plain { page, position }, &Plain::Bytes { checks_utf8, .. }) => {
+                self.texts.read(page, position, picks, checks_utf8, grow(dense, most, count))
+            }
+            (Body::Plain { page, position }, _) => {
+                let width =
+                    if let Plain::BigEndian(_, width) = plain { *width } else { plain.width() };
+                let bytes = page[*position..].get(..picks.passed() * width).ok_or_else(damaged)?;
+                *position += bytes.len();
+                self.read_fixed(bytes, width, plain, picks);
+                Ok(())
+            }
         }
-        Ok(at)
+    }
+
+    /// `bytes` end with the last of the `picks`.
+    fn read_fixed(&mut self, bytes: &[u8], width: usize, plain: &Plain, picks: Picks<'_>) {
+        let (dense, most) = (&mut self.dense, self.most_rows * plain.width());
+        dense.reserve(most - dense.len());
+        let big_endian = |at: usize| {
+            let value = &bytes[at * width..][..width];
+            let first = i128::from(value[0] as i8);
+            value[1..].iter().fold(first, |number, &byte| number << 8 | i128::from(byte))
+        };
+        match (plain, picks) {
+            (Plain::BigEndian(..), Picks::Run { skip, count }) => {
+                dense.extend((skip..skip + count).map(big_endian));
+            }
+            (Plain::BigEndian(..), Picks::Offsets(offsets)) => {
+                dense.extend(offsets.iter().map(|&at| big_endian(at as usize)));
+            }
+            (_, Picks::Run { skip, .. }) => dense.extend_from_slice(&bytes[skip * width..]),
+            (_, Picks::Offsets(offsets)) => {
+                let gather = if width == 4 { gather::<4> } else { gather::<8> };
+                gather(bytes, offsets, grow(dense, most, offsets.len() * width));
+            }
+        }
     }
 
     pub fn finish_coded(mut self, dictionary: &ArrayRef) -> Result<ArrayRef> {
-        let size = dictionary.len() as u32;
-        if self.codes.iter().fold(false, |beyond, &code| beyond | (code >= size)) {
+        let (size, nulls) = (dictionary.len() as u32, self.nulls());
+        let codes = ScalarBuffer::<u32>::from(self.dense);
+        if !codes.is_empty() && codes.iter().fold(0, |most, &code| code.max(most)) >= size {
             return Err(damaged());
         }
-        let nulls = self.nulls();
-        let codes = UInt32Array::new(spread(self.codes.into(), &nulls), nulls);
+        let codes = UInt32Array::new(spread(codes, &nulls), nulls);
         // SAFETY: every code that is not NULL is in the dictionary.
         Ok(Arc::new(unsafe { DictionaryArray::new_unchecked(codes, dictionary.clone()) }))
     }
 
     pub fn finish_plain(mut self, plain: &Plain) -> Result<ArrayRef> {
         let (rows, nulls) = (self.present.len(), self.nulls());
-        let dense = Buffer::from(self.plain);
+        let dense = Buffer::from(self.dense);
         let values = match plain.width() {
             4 => spread::<u32>(dense.into(), &nulls).into_inner(),
             8 => spread::<u64>(dense.into(), &nulls).into_inner(),
@@ -165,12 +259,16 @@ impl Values {
         };
         // SAFETY: each view is zero, or was made of a whole value in one of `pages`, checked if text.
         Ok(match plain {
-            Plain::Bytes { is_text: true } => Arc::new(unsafe {
-                StringViewArray::new_unchecked(values.into(), self.pages, nulls)
+            Plain::Bytes { is_text: true, .. } => Arc::new(unsafe {
+                StringViewArray::new_unchecked(values.into(), self.texts.finish(), nulls)
             }),
-            Plain::Bytes { is_text: false } => Arc::new(unsafe {
-                BinaryViewArray::new_unchecked(values.into(), self.pages, nulls)
+            Plain::Bytes { is_text: false, .. } => Arc::new(unsafe {
+                BinaryViewArray::new_unchecked(values.into(), self.texts.finish(), nulls)
             }),
+            Plain::SmallInteger => Arc::new(
+                Int32Array::new(values.into(), nulls).unary::<_, Int16Type>(|it| it as i16),
+            ),
+            Plain::Bit => return Err(damaged()),
             Plain::Native(data_type) | Plain::BigEndian(data_type, _) => {
                 let array = ArrayData::builder(data_type.clone()).len(rows).nulls(nulls);
                 make_array(array.add_buffer(values).build()?)
@@ -188,15 +286,8 @@ fn spread<T: ArrowNativeType>(
     dense: ScalarBuffer<T>,
     nulls: &Option<NullBuffer>,
 ) -> ScalarBuffer<T> {
-    let Some(nulls) = nulls else { return dense };
-    let mut values = vec![T::default(); nulls.len()];
-    if nulls.null_count() * FEW_NULLS_ONE_IN < nulls.len() {
-        nulls.valid_slices().fold(0, |taken, (start, end)| {
-            values[start..end].copy_from_slice(&dense[taken..][..end - start]);
-            taken + end - start
-        });
-    } else {
-        nulls.valid_indices().zip(dense.iter()).for_each(|(row, &value)| values[row] = value);
+    match nulls {
+        Some(nulls) => simd::spread(&dense, nulls.inner()).into(),
+        None => dense,
     }
-    values.into()
 }

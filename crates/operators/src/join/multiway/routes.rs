@@ -13,7 +13,7 @@ use pivotwell_protocol::{ColumnId, ExprId, Join, JoinKey, JoinKind, Members, Mul
 
 use crate::join::shape::{Shape, position};
 use crate::join::table::Granter;
-use crate::join::{JoinCounters, JoinExec, JoinTable};
+use crate::join::{JoinCounters, JoinExec, JoinTable, Searcher};
 
 /// Until a residual has been tested on so many pairs, it is hoped to drop them all.
 const PAIRS_TO_JUDGE: u64 = 1024;
@@ -22,11 +22,16 @@ const PAIRS_TO_JUDGE: u64 = 1024;
 pub type Binder =
     Box<dyn Fn(&[ExprId], &SchemaRef) -> Result<Option<Arc<dyn PhysicalExpr>>> + Send + Sync>;
 
+/// Makes the searcher of a join, given the schemas of its probe side and its build side.
+pub type SearchBinder =
+    Box<dyn Fn(&Join, &SchemaRef, &SchemaRef) -> Result<Option<Arc<Searcher>>> + Send + Sync>;
+
 /// A run of joins in their planned order, each with its table.
 pub struct Chain {
     pub joins: Vec<(Join, Arc<JoinTable>)>,
     pub multiway: Multiway,
     pub bind: Binder,
+    pub bind_search: SearchBinder,
     pub granter: Granter,
 }
 
@@ -200,7 +205,16 @@ impl Routes {
         let table = table.indexed_for(&join, &chain.granter).await?;
         let residual =
             (chain.bind)(&join.residual, &JoinExec::pair_schema(&probe, &table.schema()))?;
-        let shape = Arc::new(Shape::new(&join, probe, table.schema(), residual)?);
+        let mut shape = Shape::new(&join, probe.clone(), table.schema(), residual)?;
+        // A cycle walks the shorter of its lists, which already bounds its pairs.
+        if !chain.multiway.is_cyclic {
+            shape.search_by(
+                (chain.bind_search)(&join, &probe, &table.schema())?,
+                &probe,
+                table.schema(),
+            );
+        }
+        let shape = Arc::new(shape);
         let route = Arc::new(Route { from, member, shape, table, counters: Arc::default() });
         self.made.insert((from, member), route.clone());
         Ok(route)

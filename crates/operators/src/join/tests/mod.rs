@@ -3,6 +3,7 @@
 
 mod differential;
 mod limits;
+mod narrow;
 
 use std::sync::Arc;
 
@@ -58,9 +59,18 @@ struct Running {
 
 impl Trial {
     fn new(kind: JoinKind, keys: Vec<JoinKey>, probe: RecordBatch, build: RecordBatch) -> Self {
-        let side = Build { side: vec![], columns: vec![], size: Size::default(), broadcast: None };
+        let side = Build::default();
         let (residual, output) = (vec![], vec![]);
-        let join = Join { id: JoinId(0), kind, keys, residual, build: side, marks: None, output };
+        let join = Join {
+            id: JoinId(0),
+            kind,
+            keys,
+            residual,
+            algorithm: Default::default(),
+            build: side,
+            marks: None,
+            output,
+        };
         Self {
             join,
             probe,

@@ -1,5 +1,7 @@
 //! The coordinator's side: it answers a planning process during one statement.
 
+mod dependencies;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
@@ -10,31 +12,42 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
+<<<<<<< main
 use pivotwell_catalog::{Layout, Reading, Statistics, Table, Users, Views};
+||||||| base
+use pivotwell_catalog::{Layout, Statistics, Table, Users, Views};
+=======
+use pivotwell_catalog::{
+    Directory, DirectoryUpdate, Layout, MapUpdate, Statistics, Table, Views, conflict,
+};
+>>>>>>> growth
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
-use pivotwell_planner::query::ListedFile;
+use pivotwell_planner::query::{ListedFile, TableSnapshot};
 use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
 
+pub use self::dependencies::Dependencies;
 use super::filter::Filter;
 use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery, views};
 use crate::lower::Lowered;
 use crate::system;
-use crate::tables::load::NAMELESS;
-use crate::tables::{PinnedTable, Selection, Tables, rows_in};
+use crate::tables::load::{NAMELESS, pin_uploaded};
+use crate::tables::{PinnedTable, Selection, Tables};
 use pivotwell_executor::program::{Program, SentTable};
 
 /// A process that has been sent more tables than this, with their samples, forgets them all.
 const MOST_TABLES_SENT: usize = 64;
+/// Of the directory and the views, if a view is defined between the two each time.
+const MOST_LOADS: usize = 100;
 /// Begins the location of a stand-in, before the number of its list. No real location has it.
 const STAND_IN: char = '\0';
 
 /// What one planning process has been sent, in all its statements.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sent {
-    views: Weak<Views>,
-    users: Weak<Users>,
+    views: Option<Arc<Views>>,
+    directory: Option<Arc<Directory>>,
     tables: HashMap<String, Weak<Table>>,
 }
 
@@ -43,19 +56,27 @@ pub struct TableServer {
     reader: Arc<Identity>,
     grown_before: u64,
     pinned: Vec<PinnedTable>,
+<<<<<<< main
     /// The catalog's revision before the first was pinned.
     pinned_as_of: Option<u64>,
     /// The names that were pinned last, each with the id of the table that it had, until they are checked.
     pinned_last: Vec<(String, Option<i64>)>,
+||||||| base
+    /// Where those begin that were pinned last.
+    pinned_last: usize,
+=======
+>>>>>>> growth
     /// The names of those whose files have been selected from.
     listed: HashSet<String>,
-    lists: Vec<Arc<Vec<ListedFile>>>,
+    lists: Vec<TableSnapshot>,
     written: Option<Arc<Table>>,
     /// As of the last [`Changes`].
     views: Arc<Views>,
     /// These two are set in a transaction that is repeatable.
     pub promised_views: Option<Arc<Views>>,
     pub listings: Option<Arc<Listings>>,
+    /// What the statement loads from its client.
+    pub uploaded: Vec<File>,
 }
 
 impl TableServer {
@@ -67,24 +88,41 @@ impl TableServer {
             reader: Arc::new(reader),
             grown_before,
             pinned,
+<<<<<<< main
             pinned_as_of: None,
             pinned_last: Vec::new(),
+||||||| base
+            pinned_last: 0,
+=======
+>>>>>>> growth
             listed: HashSet::new(),
             lists,
             written,
             views: Arc::default(),
             promised_views: None,
             listings: None,
+            uploaded: Vec::new(),
         }
     }
 
     /// It waits for the catalog.
+<<<<<<< main
     pub fn changes(&mut self, sent: &mut Sent) -> Result<Changes> {
         let catalog = self.tables.catalog();
         catalog.refresh()?;
         let (views, users) = (catalog.views()?, catalog.users()?);
+||||||| base
+    pub fn changes(&self, sent: &mut Sent) -> Result<Changes> {
+        let catalog = self.tables.catalog();
+        catalog.refresh()?;
+        let (views, users) = (catalog.views()?, catalog.users()?);
+=======
+    pub fn changes(&self, sent: &mut Sent) -> Result<Changes> {
+        let (views, directory) = self.views_and_directory(sent)?;
+>>>>>>> growth
         let forget_tables = sent.tables.len() > MOST_TABLES_SENT;
         sent.tables.retain(|_, _| !forget_tables);
+<<<<<<< main
         self.views = views;
         let changed = self.promised_views.as_ref().map(|then| views::changed(then, &self.views));
         Ok(Changes {
@@ -93,6 +131,29 @@ impl TableServer {
             users: if_new(&users, &mut sent.users),
             forget_tables,
         })
+||||||| base
+        let (views, users) = (if_new(&views, &mut sent.views), if_new(&users, &mut sent.users));
+        Ok(Changes { views, users, forget_tables })
+=======
+        let views = update(&mut sent.views, views, MapUpdate::between);
+        let directory =
+            update(&mut sent.directory, directory, DirectoryUpdate::between).map(Box::new);
+        Ok(Changes { views, directory, forget_tables })
+    }
+
+    /// The directory, with the queries of all of its views.
+    fn views_and_directory(&self, sent: &Sent) -> Result<(Arc<Views>, Arc<Directory>)> {
+        let catalog = self.tables.catalog();
+        for _ in 0..MOST_LOADS {
+            catalog.refresh()?;
+            let (directory, views) = (catalog.directory()?, catalog.views()?);
+            let were_sent = is_sent(&sent.views, &views) && is_sent(&sent.directory, &directory);
+            if were_sent || directory.has_queries_in(&views) {
+                return Ok((views, directory));
+            }
+        }
+        Err(conflict("a view"))
+>>>>>>> growth
     }
 
     /// It may use `link` until it returns.
@@ -108,28 +169,40 @@ impl TableServer {
             Question::PinFiles(definition) => {
                 encode(tables.pin_files(definition).await.map(|files| self.hold(files, sent)))
             }
+<<<<<<< main
             Question::Changes => encode(self.changes(sent).map(|changes| {
                 let is_current =
                     |(name, id): (String, _)| catalog.table(&name).map(|it| it.id) == id;
                 (changes, self.pinned_last.drain(..).all(is_current))
             })),
+||||||| base
+            Question::Changes => encode(self.changes(sent).map(|changes| {
+                let is_current = |it: &PinnedTable| {
+                    catalog.table(it.name()).is_some_and(|now| now.id == it.table().id)
+                };
+                (changes, self.pinned[self.pinned_last..].iter().all(is_current))
+            })),
+=======
+            Question::PinUploaded(definition) => {
+                encode(pin_uploaded(definition, &self.uploaded).map(|files| self.hold(files, sent)))
+            }
+            Question::Changes => encode(self.changes(sent)),
+>>>>>>> growth
             Question::Select(scans) => encode(self.select(scans, link).await),
             Question::Grow(names) => encode(self.grow(names).await),
             Question::GrowUnlisted(mut names) => {
                 names.retain(|name| !self.listed.contains(name));
                 encode(self.grow(names).await)
             }
-            Question::Exists(name) => encode(Ok(catalog.table(&name).is_some())),
             Question::Stored(name) => encode(tables.stored_table(&name).map(|(table, layout)| {
                 let table = self.written.insert(table);
                 (Table { statistics: Statistics::default(), ..Table::clone(table) }, layout)
             })),
-            Question::Grantable => encode(catalog.grantable()),
-            Question::Outlines => encode(
-                catalog
-                    .tables()
+            Question::Outlines(names) => encode(
+                names
                     .iter()
-                    .map(|table| Ok(outline(table, catalog.layout(table)?)))
+                    .filter_map(|name| catalog.table(name))
+                    .map(|table| Ok(outline(&table, catalog.layout(&table)?)))
                     .collect::<Result<Vec<_>>>(),
             ),
             Question::View(name) => encode(Ok(self.views.get(&name))),
@@ -166,9 +239,9 @@ impl TableServer {
         SentQuery { mut query, program, schema, counted, outline }: SentQuery,
     ) -> Result<Lowered> {
         for table in &mut query.tables {
-            let Some(number) = table.files.first().and_then(list_number) else { continue };
+            let Some(number) = list_number(&table.files) else { continue };
             let files = self.lists.get(number).ok_or_else(|| Error::internal("no such files"))?;
-            table.files = files.to_vec();
+            table.files = files.clone();
         }
         let are_whole = self.tables.left_out().is_none();
         let counted = counted.into_iter().filter(|_| are_whole).filter_map(|(name, rows)| {
@@ -180,7 +253,12 @@ impl TableServer {
 
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
+<<<<<<< main
         self.pinned_as_of.get_or_insert(self.tables.catalog().revision());
+||||||| base
+        self.pinned_last = self.pinned.len();
+=======
+>>>>>>> growth
         let pinned = self.tables.pin_named(names).await?;
         let ids: HashMap<_, _> = pinned.iter().map(|it| (it.name(), it.table().id)).collect();
         self.pinned_last = names.iter().map(|it| (it.clone(), ids.get(&**it).copied())).collect();
@@ -267,16 +345,14 @@ impl TableServer {
         Ok(listed?.into_iter().map(&mut stand_ins).collect())
     }
 
-    /// One file, which has all of the rows and the names of all constants.
-    fn stand_in(&mut self, Selection { files, pruned }: Selection) -> Selection {
-        let constants = files.iter().map(|it| &it.file.constants).dedup().flat_map(|it| it.iter());
-        let constants = constants.unique_by(|(name, _)| name).cloned().collect();
+    /// With one file, which has all of the rows.
+    fn stand_in(&mut self, mut selection: Selection) -> Selection {
         let location = format!("{STAND_IN}{}", self.lists.len());
-        let file = Arc::new(File { location, constants, ..File::default() });
-        let row_groups = vec![(rows_in(&files), Default::default())];
-        self.lists.push(files);
-        let files = Arc::new(vec![ListedFile { file, row_groups, zones: Arc::default() }]);
-        Selection { files, pruned }
+        let file = Arc::new(File { location, ..File::default() });
+        let (row_groups, zones) = (vec![(selection.rows, Default::default())], Arc::default());
+        let stand_in = TableSnapshot::of_listing(&[ListedFile { file, row_groups, zones }]);
+        self.lists.push(std::mem::replace(&mut selection.files, stand_in));
+        selection
     }
 }
 
@@ -289,14 +365,34 @@ fn into_exprs(
     scans.into_iter().map(|filters| filters.into_iter().map(convert).collect()).collect()
 }
 
-fn list_number(listed: &ListedFile) -> Option<usize> {
-    listed.file.location.strip_prefix(STAND_IN)?.parse().ok()
+fn list_number(files: &TableSnapshot) -> Option<usize> {
+    files.files().iter().next()?.listed()?.location.strip_prefix(STAND_IN)?.parse().ok()
 }
 
 fn outline(table: &Table, layout: Option<Layout>) -> Outline {
     let (name, schema) = (table.definition.name.clone(), Rules::left_out(&table.definition.schema));
     let layout = layout.unwrap_or_default();
-    Outline { name, schema, rows: table.statistics.rows, bytes: table.statistics.bytes, layout }
+    Outline {
+        id: table.id,
+        name,
+        schema,
+        rows: table.statistics.rows,
+        bytes: table.statistics.bytes,
+        layout,
+    }
+}
+
+fn is_sent<T>(sent: &Option<Arc<T>>, latest: &Arc<T>) -> bool {
+    sent.as_ref().is_some_and(|it| Arc::ptr_eq(it, latest))
+}
+
+/// What leads from the copy that was `sent` to the `latest`, unless they are the same. The caller must send it.
+fn update<T, U>(
+    sent: &mut Option<Arc<T>>,
+    latest: Arc<T>,
+    between: fn(Option<&T>, &T) -> U,
+) -> Option<U> {
+    (!is_sent(sent, &latest)).then(|| between(sent.replace(latest.clone()).as_deref(), &latest))
 }
 
 fn if_new<T>(latest: &Arc<T>, sent: &mut Weak<T>) -> Option<Arc<T>> {

@@ -134,6 +134,7 @@ impl Visitor for Wanted {
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 renames(alias) || has_natural_join(table_with_joins)
             }
+            TableFactor::Pivot { .. } | TableFactor::Unpivot { .. } => true,
             _ => false,
         })
     }
@@ -153,6 +154,10 @@ impl Visitor for Wanted {
         match expr {
             Expr::Identifier(name) => self.names.extend([folded(name)]),
             Expr::CompoundIdentifier(path) => self.names.extend(path.iter().map(folded)),
+            // These can take a table's whole row.
+            Expr::Function(call) if pivotwell_dialect::builds_json(call) => {
+                return ControlFlow::Break(());
+            }
             _ => {}
         }
         ControlFlow::Continue(())

@@ -1,6 +1,5 @@
 //! The same pair, with third nodes whose own links to the holder are good.
 
-use pivotwell_exchange::Remote;
 use pivotwell_protocol::LinkHealth;
 
 use super::*;
@@ -65,13 +64,15 @@ async fn a_silent_link_costs_a_detour_until_it_heals() {
 }
 
 #[tokio::test]
-async fn a_holder_that_is_silent_is_not_called_slow() {
-    let (pair, _third) = Pair::with_detour(10, LARGE).await;
-    let holder = &pair.manifest.holders[0];
+async fn a_read_outlasts_the_silence_of_a_holder_that_is_awaited() {
+    let pair = Pair::new(1000).await;
     pair.link.send_replace(Link::Paused);
-    pair.client.doubt(holder);
-    pair.client.lags(QUERY, holder);
-    assert_eq!(pair.client.slow_sources(), []);
+    pair.client.await_holders(pair.manifest.holders.clone());
+    let heal = async {
+        tokio::time::sleep(crate::socket::patience() * 3 / 2).await;
+        pair.link.send_replace(Link::Open);
+    };
+    assert_eq!(tokio::join!(pair.read(), heal).0, Ok(()));
 }
 
 #[tokio::test]

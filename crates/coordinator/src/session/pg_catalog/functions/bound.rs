@@ -41,6 +41,7 @@ impl Bound {
             Kernel::Setting => ScalarValue::Utf8(set_config(&call, false).map_err(raise)?),
             Kernel::Number(kernel) => ScalarValue::Int64(kernel(&call).map_err(raise)?),
             Kernel::Truth(kernel) => ScalarValue::Boolean(kernel(&call)),
+            Kernel::Inquiry(kernel) => ScalarValue::Boolean(kernel(&call).map_err(raise)?),
             Kernel::Signal(kind) => ScalarValue::Boolean(call.signal(kind).map_err(raise)?),
             Kernel::Texts(kernel) => {
                 let items: Vec<_> = kernel(&call).into_iter().map(ScalarValue::from).collect();
@@ -63,7 +64,7 @@ impl ScalarUDFImpl for Bound {
         Ok(match self.function.kernel {
             Kernel::Text(_) | Kernel::Setting => DataType::Utf8,
             Kernel::Number(_) => DataType::Int64,
-            Kernel::Truth(_) | Kernel::Signal(_) => DataType::Boolean,
+            Kernel::Truth(_) | Kernel::Inquiry(_) | Kernel::Signal(_) => DataType::Boolean,
             Kernel::Texts(_) => DataType::new_list(DataType::Utf8, true),
         })
     }

@@ -1,0 +1,153 @@
+//! What a stored table has beyond its schema: its copies, its constraints and the ids of its columns.
+
+use arrow::datatypes::Schema;
+use pivotwell_protocol::{Error, FieldId, Result, SqlState};
+use pivotwell_runtime::zones;
+use pivotwell_snapshot::FieldIds;
+use serde::{Deserialize, Serialize};
+
+/// A layout as the catalog stores it. Postcard encodes by position, so a change to any type in it
+/// needs a new variant here, and a migration.
+#[derive(Serialize, Deserialize)]
+enum VersionedLayout {
+    V1 { rules: Vec<ColumnRule>, constraints: Constraints, fields: Fields },
+    V2 { rules: Vec<ColumnRule>, constraints: Constraints, fields: Fields, clustering: Clustering },
+}
+
+/// What `CREATE TABLE` fixes, beyond the schema.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    pub copies: usize,
+    /// One for each column.
+    pub rules: Vec<ColumnRule>,
+    pub constraints: Constraints,
+    pub fields: Fields,
+    pub clustering: Clustering,
+}
+
+/// What `ALTER TABLE … CLUSTER BY` has set.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Clustering {
+    /// The positions of the columns by which rows are sorted. With none, they are left as they were written.
+    pub columns: Vec<usize>,
+    /// That of the files which are sorted so. Each change of the columns raises it.
+    pub level: u8,
+}
+
+/// How a table's files and their bounds name its columns.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fields {
+    /// One for each column.
+    columns: Vec<StoredField>,
+    /// The greatest id that any column has had.
+    last: FieldId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct StoredField {
+    id: FieldId,
+    /// Its name in the files of versions that wrote no ids. `None` if no such file has it.
+    name_without_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Constraints {
+    /// Each has the positions of columns in which no two rows agree, unless one has a NULL.
+    pub keys: Vec<Vec<usize>>,
+    /// The most characters of each column's values.
+    pub lengths: Vec<Option<u32>>,
+    pub conversions: Box<Conversions>,
+    /// The position of the primary key among the `keys`.
+    pub primary: Option<u32>,
+}
+
+/// How the values that are given become those that are stored.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conversions {
+    /// One for each column, or none in a table that is older than they are.
+    pub roundings: Vec<Rounding>,
+    /// The time zone that its defaults were written in and the instant, unless it is that old too.
+    pub zone: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ColumnRule {
+    pub required: bool,
+    /// An expression, in SQL.
+    pub default: Option<String>,
+}
+
+/// What a column of numbers, times or intervals does with a value that has more decimals than the column's type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Rounding {
+    /// It rounds the value, unless it is a plain `numeric`.
+    #[default]
+    ByType,
+    /// Nobody declared its scale, so it refuses the value. Such a column is now made a plain `numeric`.
+    Never,
+    /// To a declared scale that its type does not show.
+    To(i8),
+    /// It is a plain `numeric`, since no decimal has the precision and the scale that were declared.
+    Within { precision: i16, scale: i16 },
+}
+
+impl Layout {
+    /// All but its `copies`.
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        let Self { rules, constraints, fields, clustering, .. } = self.clone();
+        super::records::encode(&VersionedLayout::V2 { rules, constraints, fields, clustering })
+    }
+
+    pub(crate) fn decode(copies: usize, encoded: &[u8]) -> Result<Self> {
+        Ok(match postcard::from_bytes(encoded).map_err(Error::internal)? {
+            VersionedLayout::V1 { rules, constraints, fields } => {
+                Self { copies, rules, constraints, fields, ..Self::default() }
+            }
+            VersionedLayout::V2 { rules, constraints, fields, clustering } => {
+                Self { copies, rules, constraints, fields, clustering }
+            }
+        })
+    }
+
+    pub(crate) fn cluster_by(&mut self, columns: &[usize]) -> Result<()> {
+        if self.clustering.columns != columns {
+            let level = self.clustering.level.checked_add(1).ok_or_else(|| {
+                Error::new(
+                    SqlState::PROGRAM_LIMIT_EXCEEDED,
+                    "a table's CLUSTER BY can change only 255 times",
+                )
+                .with_hint("Make the table again, with CREATE OR REPLACE TABLE.")
+            })?;
+            self.clustering = Clustering { columns: columns.into(), level };
+        }
+        Ok(())
+    }
+}
+
+impl Fields {
+    /// Of a new table with so many columns.
+    pub fn numbered(count: usize) -> Self {
+        let last = FieldId(count as u32);
+        let columns = (1..=last.0).map(|id| StoredField { id: FieldId(id), name_without_id: None });
+        Self { columns: columns.collect(), last }
+    }
+
+    pub(crate) fn of_files_without_ids(schema: &Schema) -> Self {
+        let mut fields = Self::numbered(schema.fields().len());
+        for (column, field) in fields.columns.iter_mut().zip(schema.fields()) {
+            column.name_without_id = Some(field.name().clone());
+        }
+        fields
+    }
+
+    /// One for each column.
+    pub fn ids(&self) -> impl Iterator<Item = FieldId> {
+        self.columns.iter().map(|column| column.id)
+    }
+
+    /// `schema` is the table's.
+    pub fn by_zone_key(&self, schema: &Schema) -> FieldIds {
+        let keys = schema.fields().iter().map(|it| zones::key(it.name(), it.data_type()));
+        keys.zip(self.ids()).filter_map(|(key, id)| Some((key?, id))).collect()
+    }
+}

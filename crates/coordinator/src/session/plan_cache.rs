@@ -1,0 +1,209 @@
+//! Prepared plans: a lookup that comes again and again with other keys needs no sandbox.
+//!
+//! A plan is found by all that its session would tell a sandbox, but for the keys and the time. It is
+//! used only while its [dependencies](pivotwell_sql::tables::remote::Dependencies) hold: the rights, the
+//! views and each table's version. Whatever is doubtful is planned as if there were no cache, so errors
+//! come only from there.
+
+mod pattern;
+mod plan;
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use chrono::{DateTime, TimeDelta};
+use datafusion::execution::cache::lru_queue::LruQueue;
+use parking_lot::Mutex;
+use pivotwell_dialect::StartTimes;
+use pivotwell_protocol::Settings;
+use pivotwell_sql::lower::Lowered;
+use pivotwell_sql::tables::remote::TableServer;
+
+pub use self::pattern::MOST_KEYS;
+use self::pattern::Pattern;
+use self::plan::PreparedPlan;
+use super::Statement;
+use super::jobs::Inputs;
+use super::pg_catalog::Viewer;
+use super::planning::Planning;
+use super::request::marker_of;
+use super::statement::{Command, Place};
+
+const MOST_PATTERNS: usize = 4096;
+/// Of a plan's program. The rest of a plan is in proportion, so the cache takes some 100 MiB at most.
+const LARGEST_PROGRAM: usize = 16 << 10;
+/// Of a statement's text together with its session's settings.
+const LONGEST_NAME: usize = 6 << 10;
+/// Preparing takes two plans, so it waits for this many runs. The wait doubles each time that it has not
+/// paid, as for a table that changes all the time.
+const RUNS_BEFORE_PREPARING: u64 = 3;
+const USES_THAT_PAY: u64 = 4;
+/// The first key of each of the two plans. They fit a `smallint`.
+const STAND_INS: [i64; 2] = [32_103, 32_411];
+
+/// All that an entry is found by, encoded.
+type Name = Arc<[u8]>;
+
+pub struct PlanCache {
+    parsed: Mutex<LruQueue<Name, Statement>>,
+    plans: Mutex<LruQueue<Name, Arc<Mutex<Entry>>>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    plan: Option<Arc<PreparedPlan>>,
+    /// Since it was last prepared or dropped.
+    runs: u64,
+    vain_tries: u32,
+}
+
+/// A statement that has a prepared plan.
+pub struct Hit {
+    entry: Arc<Mutex<Entry>>,
+    plan: Arc<PreparedPlan>,
+    keys: Vec<i64>,
+}
+
+/// A statement with keys that has not run as a lookup yet.
+pub struct Unknown(Name);
+
+impl Default for PlanCache {
+    fn default() -> Self {
+        Self { parsed: LruQueue::new().into(), plans: LruQueue::new().into() }
+    }
+}
+
+impl PlanCache {
+    /// What a sandbox would make of `sql`, if it has parsed the same with other keys.
+    pub fn parsed(&self, sql: &str) -> Option<Statement> {
+        let name = name_of(&Pattern::of(sql, &[])?)?;
+        let mut statement = self.parsed.lock().get(&name)?.clone();
+        statement.text = trimmed(sql).into();
+        Some(statement)
+    }
+
+    pub fn note_parsed(&self, sql: &str, statements: &[Statement]) {
+        if let [statement] = statements
+            && statement.command == Command::Query(Place::Cluster)
+            && *statement.text == *trimmed(sql)
+            && let Some(name) = Pattern::of(sql, &[]).and_then(|it| name_of(&it))
+        {
+            put(&mut self.parsed.lock(), name, statement.clone());
+        }
+    }
+
+    /// Prepares the statement's plan first, if it has run as a lookup often enough.
+    pub async fn find(&self, planning: &Planning) -> Result<Hit, Option<Unknown>> {
+        let Inputs { statement, parameters, viewer } = &*planning.inputs;
+        // Whoever changes a setting wants to see what the planner makes of this very query.
+        let is_ordinary = viewer.variables.settings == Settings::default()
+            && statement.command == Command::Query(Place::Cluster)
+            && planning.snapshot.is_none()
+            && planning.listings.is_none()
+            && !statement.may_act;
+        let pattern = is_ordinary.then(|| Pattern::of(&statement.text, parameters)).flatten();
+        let pattern = pattern.ok_or(None)?;
+        let name = name_of(&(&pattern, without_text(statement), of_any_session(viewer)));
+        let name = name.ok_or(None)?;
+        let entry = self.plans.lock().get(&name).cloned().ok_or(Some(Unknown(name)))?;
+        if entry.lock().count_run() {
+            let plan = prepare(planning, &pattern).await.ok_or(None)?;
+            entry.lock().plan = Some(Arc::new(plan));
+        }
+        let plan = entry.lock().plan.clone().ok_or(None)?;
+        Ok(Hit { entry, plan, keys: pattern.keys })
+    }
+
+    /// Only lookups are prepared. Any other query gains more by the statistics of its own keys.
+    pub fn note_lookup(&self, Unknown(name): Unknown) {
+        put(&mut self.plans.lock(), name, Arc::default());
+    }
+}
+
+impl Entry {
+    /// Says whether this run is to prepare the plan.
+    fn count_run(&mut self) -> bool {
+        self.runs += 1;
+        if self.plan.is_some() && self.runs >= USES_THAT_PAY {
+            self.vain_tries = 0;
+        }
+        let is_due = self.plan.is_none() && self.runs >= RUNS_BEFORE_PREPARING << self.vain_tries;
+        if is_due {
+            (self.runs, self.vain_tries) = (0, (self.vain_tries + 1).min(10));
+        }
+        is_due
+    }
+}
+
+impl Hit {
+    /// The query and its columns. `None` if it must be planned after all. It waits for the catalog.
+    pub async fn bind(
+        self,
+        planning: &Planning,
+        tables: &mut TableServer,
+    ) -> Option<(Lowered, SchemaRef)> {
+        let lowered = self.plan.bind(&self.keys, tables).await;
+        match lowered {
+            Some(_) => _ = planning.engine.metrics.plans_reused.inc(),
+            None => {
+                let mut entry = self.entry.lock();
+                (entry.plan, entry.runs) = (None, 0);
+            }
+        }
+        Some((lowered?, self.plan.columns.clone()))
+    }
+}
+
+/// Plans twice, with other keys and at another time. Unless the one plan becomes the other by a change
+/// of keys, it holds more than the sandbox knew of, such as the seed of a sample.
+async fn prepare(planning: &Planning, pattern: &Pattern<'_>) -> Option<PreparedPlan> {
+    let mut inputs =
+        Inputs { parameters: pattern.parameters.clone(), ..(*planning.inputs).clone() };
+    let lower = async |inputs: &Inputs, first| {
+        let mut inputs = inputs.clone();
+        inputs.statement.text = pattern.text_with(marker_of(first)).into();
+        let planning = Planning { inputs: Arc::new(inputs), ..planning.clone() };
+        planning.lower_for_any_keys(first).await.ok()
+    };
+    let [keys, other_keys] =
+        STAND_INS.map(|first| Vec::from_iter((first..).take(pattern.keys.len())));
+    let (query, lowered, columns, dependencies) = lower(&inputs, STAND_INS[0]).await?;
+    let plan = PreparedPlan::new((query, &lowered), columns, dependencies, &keys)?;
+    let program = plan.with_keys(lowered, &other_keys)?.program.encode();
+    (program.len() <= LARGEST_PROGRAM).then_some(())?;
+    let later = inputs.viewer.times.statement + TimeDelta::microseconds(47_111_111_111_111);
+    inputs.viewer.times = StartTimes { transaction: later, statement: later };
+    let (_, other, columns, _) = lower(&inputs, STAND_INS[1]).await?;
+    (other.program.encode() == program && columns == plan.columns).then_some(plan)
+}
+
+/// A plan that reads any of what is left out here is not kept.
+fn of_any_session(viewer: &Viewer) -> Viewer {
+    let times = StartTimes { transaction: DateTime::UNIX_EPOCH, statement: DateTime::UNIX_EPOCH };
+    let mut viewer = Viewer { pid: 0, cursors: Vec::new(), times, ..viewer.clone() };
+    if !viewer.actor().has_temporary_relations {
+        viewer.temporary_schema.clear();
+    }
+    viewer
+}
+
+fn without_text(statement: &Statement) -> Statement {
+    let mut statement = statement.clone().unlocated();
+    statement.text = "".into();
+    statement
+}
+
+fn trimmed(sql: &str) -> &str {
+    sql.trim().trim_end_matches(';').trim_end()
+}
+
+fn name_of(parts: &impl serde::Serialize) -> Option<Name> {
+    postcard::to_stdvec(parts).ok().filter(|it| it.len() <= LONGEST_NAME).map(Arc::from)
+}
+
+fn put<T>(all: &mut LruQueue<Name, T>, name: Name, value: T) {
+    if all.len() >= MOST_PATTERNS {
+        all.pop();
+    }
+    all.put(name, value);
+}

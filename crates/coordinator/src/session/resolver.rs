@@ -1,0 +1,174 @@
+//! What the names in a query mean to its user. It joins the walk over a query, which the dialect has,
+//! to the directory.
+//!
+//! A name in the query itself is looked up along `search_path`, and needs the user's rights. A name in
+//! a view means the relation that it meant when the view was made, and needs the rights that the
+//! view's owner has now.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::Query;
+use pivotwell_catalog::{
+    Directory, FullNames, Need, Principal, Privilege, QualifiedName, RelationEntry, RelationKind,
+    ViewLinks, Views, WrittenName, conflict,
+};
+use pivotwell_dialect::{Found, Meaning, ReadColumn, Relations, StoredView, UsedRelations};
+use pivotwell_protocol::{Error, Result};
+use pivotwell_sql::system::SYSTEM;
+use pivotwell_sql::tables::remote::RemoteTables;
+
+use super::pg_catalog;
+
+/// By the full name of each view, the id of its query.
+pub type ViewVersions = BTreeMap<String, String>;
+
+pub struct Resolver<'a> {
+    directory: Arc<Directory>,
+    views: Arc<Views>,
+    reader: &'a Principal,
+    /// What views must still be, in a transaction that is repeatable.
+    promised: Option<&'a ViewVersions>,
+    full_names: RefCell<FullNames>,
+    /// The name in the query itself that is being resolved. Its user may not know those below it.
+    outermost: RefCell<String>,
+    /// The id of the table that the statement changes, until it has been met. To name it once takes no right
+    /// to read it. To read a column of it does.
+    pub target: Cell<Option<i64>>,
+}
+
+impl<'a> Resolver<'a> {
+    /// By the directory that the coordinator has sent last.
+    pub fn new(
+        tables: &RemoteTables,
+        reader: &'a Principal,
+        promised: Option<&'a ViewVersions>,
+    ) -> Result<Self> {
+        let (directory, views, (full_names, outermost, target)) =
+            (tables.directory()?, tables.views()?, Default::default());
+        Ok(Self { directory, views, reader, promised, full_names, outermost, target })
+    }
+
+    /// Also returns what the names in the query itself mean.
+    pub fn run(self, query: &mut Query) -> Result<(UsedRelations, FullNames)> {
+        Ok((UsedRelations::of(query, &self)?, self.full_names.into_inner()))
+    }
+
+    fn view(&self, full_name: &str) -> Result<(&RelationEntry, &ViewLinks)> {
+        match self.directory.relation(&QualifiedName::from_text(full_name))? {
+            view @ RelationEntry { kind: RelationKind::View(links), .. } => Ok((view, links)),
+            _ => Err(Error::internal("a table has a query")),
+        }
+    }
+
+    /// `schema` is where the author of the query found the relation.
+    fn read_as(
+        &self,
+        who: &Principal,
+        relation: &RelationEntry,
+        schema: String,
+    ) -> Result<Meaning> {
+        match self.target.get() {
+            Some(id)
+                if std::ptr::eq(who, self.reader) && relation.kind == RelationKind::Table(id) =>
+            {
+                self.target.set(None)
+            }
+            _ => self.directory.authorize(who, relation, Need::OnSomeColumn(Privilege::Select))?,
+        }
+        let granted_columns = self.directory.granted_columns(who, relation, Privilege::Select);
+        let found = Found {
+            full_name: self.directory.name_of(relation).to_string(),
+            schema,
+            granted_columns,
+        };
+        let body =
+            if let RelationKind::View(links) = &relation.kind { Some(&links.body) } else { None };
+        if self.promised.is_some_and(|then| then.get(&found.full_name) != body) {
+            return Err(conflict(&self.outermost.borrow()));
+        }
+        match &relation.kind {
+            RelationKind::Table(id) => Ok(Meaning::Table(found, *id)),
+            RelationKind::View(links) => Ok(Meaning::View(found, self.stored_view(links)?)),
+            RelationKind::Index(_) => {
+                let message = format!("\"{}\" is an index", found.full_name);
+                Err(Error::new(pivotwell_protocol::SqlState::WRONG_OBJECT_TYPE, message))
+            }
+        }
+    }
+
+    fn stored_view(&self, links: &ViewLinks) -> Result<StoredView> {
+        let view =
+            self.views.get(&links.body).ok_or_else(|| Error::internal("a view has no query"))?;
+        let reads = view.reads.iter().filter_map(|(then, columns)| {
+            let now = self.directory.name_of(self.directory.referenced(links, then)?);
+            let column = |(name, _): &(String, _)| ReadColumn {
+                then: name.clone(),
+                now: links.column_now(then, name),
+            };
+            Some((now.to_string(), columns.iter().map(column).collect()))
+        });
+        Ok(StoredView {
+            query: view.query.clone(),
+            columns: view.schema.clone(),
+            reads: reads.collect(),
+        })
+    }
+
+    /// For a repeatable transaction, a view that has gone is a conflict, and not a wrong name.
+    fn unless_promised(&self, name: &str, error: Error) -> Error {
+        let was_a_view = self.promised.into_iter().flat_map(|it| it.keys()).any(|then| {
+            let then = QualifiedName::from_text(then);
+            then.name == name && self.directory.relation(&then).is_err()
+        });
+        if was_a_view { conflict(&self.outermost.borrow()) } else { error }
+    }
+}
+
+impl Relations for Resolver<'_> {
+    fn resolve(&self, schema: Option<&str>, name: &str, within: Option<&str>) -> Result<Meaning> {
+        if is_built_in(schema, name) {
+            return Ok(
+                pg_catalog::view(schema, name).map_or(Meaning::BuiltInTable, Meaning::BuiltInView)
+            );
+        }
+        let (written, missing) = (written(schema, name), |error| self.unless_promised(name, error));
+        let Some(within) = within else {
+            self.outermost.replace(written.to_string());
+            let relation = self.directory.find_rows(self.reader, &written).map_err(missing)?;
+            let full = self.directory.name_of(relation);
+            self.full_names.borrow_mut().insert(written, full.clone());
+            return self.read_as(self.reader, relation, full.schema);
+        };
+        let (view, links) = self.view(within)?;
+        let (relation, then) = self.directory.find_in_view(links, &written).map_err(missing)?;
+        self.read_as(
+            &self.directory.principal_beside(self.reader, view.owner),
+            relation,
+            then.schema,
+        )
+    }
+
+    fn is_open(&self, schema: Option<&str>, name: &str, within: &str) -> bool {
+        let is_open = |(view, links): (&RelationEntry, _)| match self
+            .directory
+            .find_in_view(links, &written(schema, name))
+        {
+            Ok((relation, _)) => self.directory.is_open_to(self.reader, relation),
+            // The view's owner wrote the name, and must learn that it is what the view lacks.
+            Err(_) => self.reader.acts_for(view.owner),
+        };
+        is_built_in(schema, name) || self.view(within).is_ok_and(is_open)
+    }
+}
+
+/// Everybody may read these, since each shows only what its reader may see. As in PostgreSQL, a bare
+/// name is looked for in `pg_catalog` first. So the text of a query says where it runs.
+pub fn is_built_in(schema: Option<&str>, name: &str) -> bool {
+    schema == Some(SYSTEM) || pg_catalog::has(schema, name)
+}
+
+fn written(schema: Option<&str>, name: &str) -> WrittenName {
+    WrittenName { schema: schema.map(String::from), name: name.into() }
+}

@@ -1,0 +1,87 @@
+//! A batch on its way through a scan's filters. Its *candidates* are the rows that filters are shown.
+//!
+//! A column is decoded when it is first needed, and only for the rows that are candidates then.
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+
+use super::row_list::RowList;
+use super::stored_form::expand;
+use pivotwell_operators::join::Picker;
+use pivotwell_runtime::batch::batch_of;
+use pivotwell_runtime::bits::set_offsets;
+
+/// Decodes one of the scan's fields for some rows.
+pub(super) type Decode<'a> = &'a mut dyn FnMut(usize, &RowList) -> Result<ArrayRef>;
+
+pub(super) struct Candidates<'a> {
+    pub rows: RowList,
+    /// By field, the candidates' values if they have been decoded. They may be in stored form.
+    stored: Vec<Option<ArrayRef>>,
+    /// The same, once they have been expanded.
+    expanded: Vec<Option<ArrayRef>>,
+    /// Which candidates survive, unless all do.
+    passing: Option<BooleanBuffer>,
+    pub survivors: usize,
+    decode: Decode<'a>,
+}
+
+impl<'a> Candidates<'a> {
+    pub fn new(rows: RowList, stored: Vec<Option<ArrayRef>>, decode: Decode<'a>) -> Self {
+        let (expanded, survivors) = (vec![None; stored.len()], rows.len());
+        Self { rows, stored, expanded, passing: None, survivors, decode }
+    }
+
+    /// `passing` has a bit for each candidate.
+    pub fn keep(&mut self, passing: BooleanBuffer) {
+        let passing = match &self.passing {
+            Some(earlier) => earlier & &passing,
+            None => passing,
+        };
+        self.survivors = passing.count_set_bits();
+        self.passing = (self.survivors < passing.len()).then_some(passing);
+    }
+
+    /// Drops a field that nothing will ask for again.
+    pub fn forget(&mut self, field: usize) {
+        (self.stored[field], self.expanded[field]) = (None, None);
+    }
+
+    /// Makes the survivors the only candidates. Says whether that changed anything.
+    pub fn compact(&mut self) -> Result<bool> {
+        let Some(passing) = self.passing.take() else { return Ok(false) };
+        let offsets = set_offsets(&passing);
+        self.rows = self.rows.select(&offsets);
+        self.expanded.fill(None);
+        for column in self.stored.iter_mut().flatten() {
+            *column = Picker::Scattered { rows: &offsets, present: None }.pick(column)?;
+        }
+        Ok(true)
+    }
+
+    /// The candidates' values of one field, perhaps in stored form.
+    pub fn stored(&mut self, field: usize) -> Result<ArrayRef> {
+        let column = match self.stored[field].take() {
+            Some(column) => column,
+            None => (self.decode)(field, &self.rows)?,
+        };
+        Ok(self.stored[field].insert(column).clone())
+    }
+
+    /// The candidates' values of `fields`, in the types of `schema`.
+    pub fn batch(&mut self, fields: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
+        if self.rows.len() == 0 {
+            return Ok(RecordBatch::new_empty(schema.clone()));
+        }
+        let columns = fields.iter().zip(schema.fields()).map(|(&at, field)| {
+            let column = match self.expanded[at].take() {
+                Some(column) => column,
+                None => expand(&self.stored(at)?, field.data_type())?,
+            };
+            Ok(self.expanded[at].insert(column).clone())
+        });
+        Ok(batch_of(schema.clone(), columns.collect::<Result<_>>()?, self.rows.len())?)
+    }
+}

@@ -1,0 +1,215 @@
+//! A table's rows, in columns as narrow as their values allow.
+//!
+//! A probe visits build rows at random, so it costs what their cache misses cost. A few short words
+//! are kept as codes of one byte, and integers and decimals in 32 or 64 bits if all of them fit.
+//! They get their own type back as they are gathered. An array is narrow exactly if its type is not
+//! its field's.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, PrimitiveArray, RecordBatch, UInt8Array,
+    new_empty_array,
+};
+use arrow::compute::concat;
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type, SchemaRef};
+use datafusion::common::Result;
+use pivotwell_runtime::batch::{batch_of, cast_strictly};
+use pivotwell_runtime::narrow::try_extend;
+use pivotwell_runtime::pace::Pace;
+use pivotwell_runtime::views::Views;
+use pivotwell_runtime::words::Words;
+
+use super::batches::{Widths, memory_of};
+use super::picker::Picker;
+
+/// No narrow value takes more once it is gathered, apart from the bytes of a long word.
+const WIDENED_BYTES: usize = 16;
+
+pub struct BuildRows {
+    pub schema: SchemaRef,
+    pub widths: Widths,
+    columns: Vec<Column>,
+    rows: usize,
+}
+
+struct Column {
+    values: ArrayRef,
+    /// If the values are codes: the words that they stand for.
+    dictionary: Option<ArrayRef>,
+}
+
+impl BuildRows {
+    pub fn len(&self) -> usize {
+        self.rows
+    }
+
+    /// A whole column in its own type. That is a copy, if it is narrow.
+    pub fn column(&self, position: usize) -> Result<ArrayRef> {
+        self.columns[position].widened(self.schema.field(position).data_type())
+    }
+
+    /// The most that [`Self::column`] and a copy of its result take.
+    pub fn column_memory(&self, position: usize) -> usize {
+        match &self.columns[position].values {
+            own if own.data_type() == self.schema.field(position).data_type() => memory_of(own),
+            _ => self.rows * WIDENED_BYTES,
+        }
+    }
+
+    pub fn pick(&self, position: usize, picker: &Picker) -> Result<ArrayRef> {
+        self.columns[position].pick(picker, self.schema.field(position).data_type())
+    }
+
+    /// Whether `array` is one of its own columns, and so is counted in [`Self::memory`].
+    pub fn holds(&self, array: &ArrayRef) -> bool {
+        self.columns.iter().any(|column| Arc::ptr_eq(&column.values, array))
+    }
+
+    pub fn memory(&self) -> usize {
+        let arrays = self.columns.iter().flat_map(|it| it.dictionary.iter().chain([&it.values]));
+        arrays.map(|array| memory_of(array)).sum::<usize>() + self.widths.memory()
+    }
+}
+
+impl Column {
+    fn pick(&self, picker: &Picker, own: &DataType) -> Result<ArrayRef> {
+        let values = &self.values;
+        if values.data_type() == own {
+            return picker.pick(values);
+        }
+        match (&self.dictionary, values.data_type(), own.primitive_width()) {
+            (Some(dictionary), ..) => Ok(picker.pick_words(values.as_primitive(), dictionary)),
+            (_, DataType::Int32, Some(8)) => picker.pick_as::<i32, i64>(values, own),
+            (_, DataType::Int32, _) => picker.pick_as::<i32, i128>(values, own),
+            _ => picker.pick_as::<i64, i128>(values, own),
+        }
+    }
+
+    fn widened(&self, own: &DataType) -> Result<ArrayRef> {
+        self.pick(&Picker::Run(0..self.values.len()), own)
+    }
+}
+
+/// Narrows each chunk as it arrives, while it is still in the cache.
+pub struct BuildRowsBuilder {
+    schema: SchemaRef,
+    columns: Vec<ColumnBuilder>,
+    chunk_rows: Vec<usize>,
+}
+
+#[derive(Default)]
+struct ColumnBuilder {
+    /// One for each chunk.
+    pieces: Vec<ArrayRef>,
+    words: Words,
+    /// Once one piece does not fit a narrow type, neither does the column.
+    stays_wide: bool,
+}
+
+impl BuildRowsBuilder {
+    /// The columns at `keys` keep their type, since a table reads them whole.
+    pub fn new(schema: SchemaRef, keys: &[usize]) -> Self {
+        let column = |at| ColumnBuilder { stays_wide: keys.contains(&at), ..Default::default() };
+        let columns = (0..schema.fields().len()).map(column).collect();
+        Self { schema, columns, chunk_rows: Vec::new() }
+    }
+
+    pub fn push(&mut self, chunk: &RecordBatch) {
+        if chunk.num_rows() == 0 {
+            // Its codes would have no dictionary.
+            return;
+        }
+        self.chunk_rows.push(chunk.num_rows());
+        for (column, array) in self.columns.iter_mut().zip(chunk.columns()) {
+            let narrow = if column.stays_wide { None } else { narrow(array, &mut column.words) };
+            column.stays_wide = narrow.is_none();
+            column.pieces.push(narrow.unwrap_or_else(|| array.clone()));
+        }
+    }
+
+    /// The chunks as they came, each made when it is asked for.
+    pub fn into_chunks(self) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
+        let Self { schema, columns, chunk_rows } = self;
+        let columns = columns.into_iter().zip(schema.fields());
+        let columns = columns.map(|(it, field)| Ok(it.into_pieces(field.data_type())?.into_iter()));
+        let mut columns = columns.collect::<Result<Vec<_>>>()?;
+        Ok(chunk_rows.into_iter().map(move |rows| {
+            let pieces = columns.iter_mut().flat_map(Iterator::next).zip(schema.fields());
+            let arrays = pieces.map(|(piece, field)| piece.widened(field.data_type()));
+            Ok(batch_of(schema.clone(), arrays.collect::<Result<_>>()?, rows)?)
+        }))
+    }
+
+    /// Concatenates a column at a time, so that only one is ever in memory twice.
+    pub async fn finish(self) -> Result<BuildRows> {
+        let Self { schema, columns: builders, chunk_rows } = self;
+        let (mut columns, mut pace) = (Vec::new(), Pace::new());
+        let (mut wide, mut narrow_bytes) = (Vec::new(), 0);
+        for (builder, field) in builders.into_iter().zip(schema.fields()) {
+            let column = concatenate(builder.into_pieces(field.data_type())?, field.data_type())?;
+            match &column.dictionary {
+                _ if column.values.data_type() == field.data_type() => {
+                    wide.push(column.values.clone())
+                }
+                Some(words) => narrow_bytes += Widths::new(std::slice::from_ref(words), 0).widest(),
+                None => narrow_bytes += WIDENED_BYTES,
+            }
+            columns.push(column);
+            pace.tick().await;
+        }
+        let widths = Widths::new(&wide, narrow_bytes as u32);
+        Ok(BuildRows { schema, widths, columns, rows: chunk_rows.iter().sum() })
+    }
+}
+
+impl ColumnBuilder {
+    fn into_pieces(self, own: &DataType) -> Result<Vec<Column>> {
+        let words = self.words.dictionary();
+        let dictionary = (!words.is_empty()).then(|| {
+            cast_strictly(&(Arc::new(BinaryViewArray::from_iter_values(words).gc()) as _), own)
+        });
+        let dictionary = dictionary.transpose()?;
+        let piece = |values| Column { values, dictionary: dictionary.clone() };
+        Ok(self.pieces.into_iter().map(piece).collect())
+    }
+}
+
+/// Gives all `pieces` the type of the widest.
+fn concatenate(pieces: Vec<Column>, own: &DataType) -> Result<Column> {
+    let types = pieces.iter().map(|piece| piece.values.data_type());
+    let Some(widest) = types.max_by_key(|&it| (it == own, it.primitive_width())).cloned() else {
+        return Ok(Column { values: new_empty_array(own), dictionary: None });
+    };
+    let dictionary = pieces[0].dictionary.clone().filter(|_| widest != *own);
+    let arrays = pieces.into_iter().map(|piece| match widest == *own {
+        true => piece.widened(own),
+        false => Ok(cast_strictly(&piece.values, &widest)?),
+    });
+    let arrays = arrays.collect::<Result<Vec<_>>>()?;
+    let values = concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+    Ok(Column { values, dictionary })
+}
+
+fn narrow(array: &ArrayRef, words: &mut Words) -> Option<ArrayRef> {
+    match array.data_type() {
+        DataType::Utf8View | DataType::BinaryView => {
+            let codes = words.try_push(&Views::new(array)).then(|| words.take_codes())?;
+            Some(Arc::new(UInt8Array::new(codes.into(), array.nulls().cloned())))
+        }
+        DataType::Int64 => truncate::<Int32Type>(array, |value| value as i32),
+        DataType::Decimal128(..) => truncate::<Int32Type>(array, |value| value as i32)
+            .or_else(|| truncate::<Int64Type>(array, |value| value as i64)),
+        _ => None,
+    }
+}
+
+/// `None` if `cut` would change a value.
+fn truncate<T: ArrowPrimitiveType<Native: Into<i64>>>(
+    array: &ArrayRef,
+    cut: impl Fn(i128) -> T::Native,
+) -> Option<ArrayRef> {
+    let mut narrow = Vec::new();
+    try_extend(&mut narrow, array, cut)
+        .then(|| Arc::new(PrimitiveArray::<T>::new(narrow.into(), array.nulls().cloned())) as _)
+}

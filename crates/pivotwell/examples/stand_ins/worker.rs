@@ -1,0 +1,220 @@
+//! One stand-in's end of the control stream.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use datafusion::arrow::array::RecordBatch;
+use datafusion::common::ScalarValue;
+use datafusion::execution::SessionState;
+use futures::StreamExt;
+use pivotwell_exchange::OutputStore;
+use pivotwell_executor::program::Program;
+use pivotwell_protocol::{
+    AttemptId, AttemptUsage, Failure, Finished, Heartbeat, Hello, Layout, Order, Pace, Piece,
+    QueryId, Report, StageId, StepPositions, Task, Usage,
+};
+use pivotwell_transport::control::{self, Allegiance};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep_until};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+
+use crate::pretence::{Exchanges, part_of};
+
+/// A shorter task is answered at once, since a real worker would give it the next turn.
+const SHORT_TASK: Duration = Duration::from_millis(1);
+
+/// What all stand-ins share.
+pub struct Fleet {
+    pub time_a_row: Duration,
+    pub state: SessionState,
+    pub results: OutputStore,
+    pub totals: Totals,
+}
+
+/// Of the tasks that have finished.
+#[derive(Default, serde::Serialize)]
+pub struct Totals {
+    tasks: AtomicU64,
+    busy_microseconds: AtomicU64,
+    rows_scanned: AtomicU64,
+    /// Of files that their worker holds.
+    rows_local: AtomicU64,
+}
+
+type AttemptKey = (QueryId, AttemptId);
+
+struct PretendedAttempt {
+    stage: StageId,
+    steps: usize,
+    finished: Finished,
+    rows_scanned: u64,
+    rows_local: u64,
+    /// `None` while it waits for a slot.
+    began: Option<Instant>,
+}
+
+struct StandIn {
+    fleet: Arc<Fleet>,
+    hello: Hello,
+    pace: Pace,
+    reports: UnboundedSender<Report>,
+    queries: HashMap<QueryId, (bytes::Bytes, Exchanges)>,
+    attempts: BTreeMap<AttemptKey, PretendedAttempt>,
+}
+
+/// Works for `coordinator` until its stream ends.
+pub async fn serve(
+    coordinator: &str,
+    hello: Hello,
+    fleet: Arc<Fleet>,
+    peers: pivotwell_transport::flight::Client,
+) -> Result<()> {
+    let (reports, outgoing) = unbounded_channel();
+    let outgoing = UnboundedReceiverStream::new(outgoing);
+    let (_, mut orders) =
+        control::join(coordinator, hello.clone(), &Allegiance::default(), outgoing, peers).await?;
+    let (pace, queries, attempts) = Default::default();
+    let mut worker = StandIn { fleet, hello, pace, reports, queries, attempts };
+    let mut next_beat = Instant::now();
+    loop {
+        let ends = worker.attempts.values().filter_map(PretendedAttempt::end);
+        tokio::select! {
+            order = orders.next() => worker.obey(order.context("the stream ended")??)?,
+            () = sleep_until(ends.fold(next_beat, Instant::min)) => {}
+        }
+        worker.end_and_begin_attempts();
+        if next_beat <= Instant::now() {
+            // Stand-ins join in the same moment, and real workers do not beat in step.
+            next_beat = Instant::now() + worker.pace.beat.mul_f64(rand::random_range(0.8..1.2));
+            worker.beat();
+        }
+    }
+}
+
+impl PretendedAttempt {
+    fn end(&self) -> Option<Instant> {
+        Some(self.began? + self.finished.counts.busy)
+    }
+
+    /// As large as a real one. Only the last report of an attempt has its time.
+    fn usage(&self, id: AttemptId, busy: Duration) -> (AttemptId, StageId, AttemptUsage) {
+        let steps = vec![Default::default(); self.steps];
+        (id, self.stage, AttemptUsage { steps, busy, ..AttemptUsage::default() })
+    }
+}
+
+impl StandIn {
+    fn obey(&mut self, order: Order) -> Result<()> {
+        match order {
+            Order::Open { term, program, .. } => {
+                self.queries.insert(term.query, (program, Exchanges::default()));
+            }
+            Order::Seal { query, manifest, .. } => {
+                self.queries.entry(query).and_modify(|query| query.1.seal(&manifest));
+            }
+            Order::Run(task) => self.take(&task)?,
+            Order::Cancel { query, attempt } => self.cancel(|key| key == (query, attempt)),
+            Order::Close { query } | Order::Leave { query } => {
+                self.queries.remove(&query);
+                self.cancel(|key| key.0 == query);
+            }
+            Order::Pace(pace) => self.pace = pace,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, task: &Task) -> Result<()> {
+        let (program, exchanges) = self.queries.get(&task.query).context("a task of no query")?;
+        let mut finished = exchanges.pretend(task, self.fleet.time_a_row);
+        if task.fragment.sink.layout == Layout::Result && finished.counts.written.0 > 0 {
+            self.fleet.make_up_result(task, program, &mut finished)?;
+        }
+        let (mut rows_scanned, mut rows_local) = (0, 0);
+        for piece in &task.slice.pieces {
+            let Piece::Rows(piece) = piece else { continue };
+            let mut holders = piece.file.stored.iter().flat_map(|stored| &stored.holders);
+            let rows = piece.rows.end - piece.rows.start;
+            rows_scanned += rows;
+            rows_local += rows * u64::from(holders.any(|it| it.disk == self.hello.disk.id));
+        }
+        let is_short = finished.counts.busy < SHORT_TASK;
+        let attempt = PretendedAttempt {
+            stage: task.stage,
+            steps: StepPositions::of(&task.fragment).start + 1,
+            began: is_short.then(|| Instant::now() - SHORT_TASK),
+            finished,
+            rows_scanned,
+            rows_local,
+        };
+        self.attempts.insert((task.query, task.attempt), attempt);
+        Ok(())
+    }
+
+    fn cancel(&mut self, is_meant: impl Fn(AttemptKey) -> bool) {
+        for ((query, attempt), _) in self.attempts.extract_if(.., |&key, _| is_meant(key)) {
+            let (outcome, usage) = (Err(Failure::Cancelled), Box::default());
+            let _ = self.reports.send(Report::Ended { query, attempt, outcome, usage });
+        }
+    }
+
+    fn end_and_begin_attempts(&mut self) {
+        let (now, totals) = (Instant::now(), &self.fleet.totals);
+        let ended = self.attempts.extract_if(.., |_, it| it.end().is_some_and(|end| end <= now));
+        for ((query, attempt), ended) in ended {
+            let busy = ended.finished.counts.busy;
+            totals.tasks.fetch_add(1, Relaxed);
+            totals.busy_microseconds.fetch_add(busy.as_micros() as u64, Relaxed);
+            totals.rows_scanned.fetch_add(ended.rows_scanned, Relaxed);
+            totals.rows_local.fetch_add(ended.rows_local, Relaxed);
+            let usage =
+                Box::new(Usage { attempts: vec![ended.usage(attempt, busy)], ..Usage::default() });
+            let _ = self.reports.send(Report::Ended {
+                query,
+                attempt,
+                outcome: Ok(ended.finished),
+                usage,
+            });
+        }
+        let running = self.attempts.values().filter(|it| it.began.is_some()).count();
+        let waiting = self.attempts.values_mut().filter(|it| it.began.is_none());
+        waiting
+            .take((self.hello.slots as usize).saturating_sub(running))
+            .for_each(|it| it.began = Some(now));
+    }
+
+    fn beat(&self) {
+        let (mut running, mut usage) = (Vec::new(), BTreeMap::<_, Usage>::new());
+        for (&(query, id), attempt) in &self.attempts {
+            let Some(began) = attempt.began else { continue };
+            let all = &attempt.finished.counts;
+            running.push((query, id, part_of(all, began.elapsed().div_duration_f64(all.busy))));
+            usage.entry(query).or_default().attempts.push(attempt.usage(id, Duration::ZERO));
+        }
+        let heartbeat =
+            Heartbeat { running, usage: usage.into_iter().collect(), ..Heartbeat::default() };
+        let _ = self.reports.send(Report::Heartbeat(heartbeat));
+    }
+}
+
+impl Fleet {
+    /// The coordinator really fetches and decodes a result, so this is a real row, of zeros.
+    fn make_up_result(&self, task: &Task, program: &[u8], finished: &mut Finished) -> Result<()> {
+        let sink = &task.fragment.sink;
+        let schema = Program::decode(program, &self.state)?.schema(&sink.columns)?;
+        let zeros =
+            schema.fields().iter().map(|it| ScalarValue::new_default(it.data_type())?.to_array());
+        let row = RecordBatch::try_new(schema.clone(), zeros.collect::<Result<_, _>>()?)?;
+        let mut writer = self.results.writer(task.query, task.attempt, sink, &schema, 1)?;
+        writer.push(&row)?;
+        finished.outputs = vec![writer.finish()?];
+        finished.inline_result =
+            self.results.inline_result(task.query, task.attempt, &finished.outputs[0]);
+        self.results.discard_attempt(task.query, task.attempt);
+        Ok(())
+    }
+}

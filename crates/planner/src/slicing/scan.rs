@@ -1,0 +1,135 @@
+//! Decides how a scan is cut: the size of its first slices, and whether the rest wait for demand.
+
+use pivotwell_protocol::{Bytes, FAR_TASKS_A_SLOT, Layout};
+use pivotwell_snapshot::Positions;
+
+use super::cutter::Together;
+use super::{CutLimits, Cutter, Portion, Sizing, Slicer};
+use crate::pipeline::Cut;
+use crate::plan::Scan;
+use crate::query::Filing;
+use crate::stage::SLICES_TO_EXTRAPOLATE;
+use crate::table_rows::{Extent, FIRST_ROWS, TableRows};
+use crate::{cost, skipping};
+
+/// Slices for each slot. More even out the end of a stage.
+const SCAN_WAVES: usize = 5;
+/// A table that lies on all workers is cut into at least so many slices for each slot, if each then has
+/// so many nanoseconds of work. See journal/ends-of-stages.md.
+const SPREAD_WAVES: usize = 4;
+const SMALLEST_SPREAD_SLICE: f64 = 20e6;
+/// The most of its input that a task should have to hold, until counts tell more.
+const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
+/// A row group is decoded from its start, so smaller parts of one mostly repeat each other's work.
+const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
+/// Opening so many takes a while, however few rows they have.
+const ROW_GROUPS_WORTH_A_SLICE: usize = 48;
+/// A scan within these is cut at once. It takes about a millisecond.
+const SMALL_SCAN: CutLimits = CutLimits { files: 1024, slices: 512 };
+/// Of a longer scan, each event cuts so much.
+const AT_A_TIME: CutLimits = CutLimits { files: 2048, slices: 64 };
+
+impl Slicer<'_> {
+    /// The first slices of `scan`, and what cuts the others if there are any.
+    pub(super) fn cut_scan(&self, scan: &Scan) -> (Vec<Portion>, Option<Cutter>) {
+        let candidates = scan.rows.with(self.estimates.sift(scan));
+        // The rows of a compaction must stay in their order.
+        if self.pipeline.cut == Cut::Whole || self.estimates.filing == Some(Filing::OneFile) {
+            let mut portions = vec![Portion::of_positions(candidates.positions().clone())];
+            skipping::deal(&mut portions, &scan.rows.positions().without(candidates.positions()));
+            return (portions, None);
+        }
+        let extent = candidates.extent();
+        let count = self.count_for_scan(&candidates, extent);
+        if let Some(portions) = self.cut_into_stripes(scan, extent, count) {
+            return (portions, None);
+        }
+        let rows = (candidates.len() as f64 / count as f64).max(1.0);
+        // A slice of the result is a page or a file, whose size matters more than its time. A stage
+        // that was cut fine for its fan-out must stay so.
+        let is_result = self.fragment.sink.layout == Layout::Result;
+        let sizing = match is_result || self.at_least > 1 {
+            true => Sizing::fixed(rows),
+            false => Sizing::adaptive(rows, self.costs.slots()),
+        };
+        let is_long =
+            extent.files > SMALL_SCAN.files || count > SMALL_SCAN.slices.min(self.at_most);
+        let limits = is_long.then_some(AT_A_TIME).or(self.forced_limits);
+        let wanted = self.estimates.wanted(scan);
+        let mut cutter = Cutter::new(
+            &scan.rows,
+            candidates.positions(),
+            wanted,
+            sizing,
+            limits,
+            self.together(),
+        );
+        let mut portions = cutter.cut_at_least_one(SLICES_TO_EXTRAPOLATE);
+        let cutter = (!cutter.is_done()).then_some(cutter);
+        let is_awaited = match is_result {
+            true => self.estimates.filing.is_none() && self.fragment.own_keys_field().is_none(),
+            false => self.costs.adaptive && !self.estimates.is_counted(scan.table),
+        };
+        if is_awaited && (portions.len() > 1 || cutter.is_some()) {
+            hasten_first_rows(&mut portions, &scan.rows);
+        }
+        (portions, cutter)
+    }
+
+    fn together(&self) -> Together {
+        // A join of a scan's rows that is no broadcast reads its build side by their keys.
+        if self.filing().is_some() {
+            Together::Neighbours
+        } else if self.fragment.own_keys_field().is_some()
+            || self.fragment.joins().any(|join| join.build.broadcast.is_none())
+        {
+            Together::Keys
+        } else {
+            Together::Homes
+        }
+    }
+
+    /// How many slices the rows that are to be `read` are worth, by the estimates.
+    fn count_for_scan(&self, read: &TableRows, extent: Extent) -> usize {
+        let (rows, slots) = (read.len() as f64, self.costs.slots());
+        let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.estimates);
+        // Far slices that are all sent at once wait for the store once, and together.
+        let waves = if read.are_far() { FAR_TASKS_A_SLOT } else { SCAN_WAVES };
+        let by_files = (extent.row_groups / ROW_GROUPS_WORTH_A_SLICE).min(slots * waves);
+        let mut count = Self { at_most: usize::MAX, ..*self }.count(-saved, waves).max(by_files);
+        // Each worker that holds some of the files takes part anyway, if only to send them. With fewer
+        // slices, the stage would end with the slowest of one wave.
+        if read.are_stored() && extent.files >= slots {
+            let worthwhile = rows * self.pipeline.work / SMALLEST_SPREAD_SLICE;
+            count = count.max((worthwhile as usize).min(slots * SPREAD_WAVES));
+        }
+        if self.pipeline.work < cost::scan(8.0, 50.0) {
+            let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * slots);
+            count = count.min(extent.row_groups.max(parts).max(self.at_least));
+        }
+        // Slices that share a row group own none of its keys, and only one of them can take its strays.
+        let copies_strays = self.filing().is_some() && read.files().summary().stray_files > 0;
+        if self.fragment.own_keys_field().is_some() || copies_strays {
+            count = count.min(read.row_groups_in_order().max(self.at_least));
+        }
+        // Slices that share a row group may each read the same rows of a table that they join in place.
+        if !self.pipeline.build_tables.is_empty() && self.pipeline.source.fan_out.is_none() {
+            count = count.min(read.row_groups_in_order().max(slots).max(self.at_least));
+        }
+        // A slice that becomes a file holds only one row group at a time.
+        let largest = LARGEST_SCAN_SLICE.0 as f64 * self.file_growth();
+        count.max((extent.decoded_size.0 as f64 / largest) as usize).max(1)
+    }
+}
+
+/// Cuts a small slice off the front of a long scan, for a client to begin with, or for the planner
+/// to learn the size of the table from.
+fn hasten_first_rows(portions: &mut Vec<Portion>, table: &TableRows) {
+    let first = &mut portions[0];
+    if first.read.len() >= 4 * FIRST_ROWS {
+        let head: Positions = table.with(first.read.clone()).start_of_row_group(0);
+        first.read = first.read.without(&head);
+        first.rows -= head.len() as f64;
+        portions.insert(0, Portion::of_positions(head));
+    }
+}

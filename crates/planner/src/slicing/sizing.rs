@@ -1,0 +1,64 @@
+//! How large the next slices of a long scan are, going by how long its committed ones took.
+//!
+//! Short slices make pivots, retries and a stage's end quick. Long ones spare the coordinator, and
+//! leave fewer outputs for the next stage to gather. So slices grow as their stage runs on, start
+//! larger in a large cluster, and shrink as the rows run out.
+
+use std::time::Duration;
+
+/// The seconds for which a slice may hold up a pivot or a retry.
+const LONGEST_SLICE: f64 = 4.0;
+/// Slices that shrink stay above this many seconds.
+const SHORTEST_SLICE: f64 = 0.02;
+/// A slice may take this share of the time that its stage has had of each slot so far.
+const SHARE_OF_AGE: f64 = 0.05;
+/// How many attempts a second a coordinator starts with ease, and how many at most.
+const EASY_RATE: f64 = 4_000.0;
+const HIGHEST_RATE: f64 = 16_000.0;
+/// What is left is cut into at least so many slices for each slot, so that all end together.
+const LAST_WAVES: f64 = 2.0;
+/// The rows so far may have been unlike the rest. So slices stay within these factors of the plan.
+const MOST_GROWTH: f64 = 32.0;
+const MOST_SHRINKING: f64 = 4.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sizing {
+    /// The rows of a slice, by the estimates at the stage's launch.
+    planned_rows: f64,
+    /// The cluster's slots. `None` if all slices keep the planned size.
+    slots: Option<f64>,
+    /// Of the committed slices.
+    rows_read: f64,
+    busy: Duration,
+}
+
+impl Sizing {
+    pub fn fixed(planned_rows: f64) -> Self {
+        Self { planned_rows, slots: None, rows_read: 0.0, busy: Duration::ZERO }
+    }
+
+    pub fn adaptive(planned_rows: f64, slots: usize) -> Self {
+        Self { slots: Some(slots as f64), ..Self::fixed(planned_rows) }
+    }
+
+    pub fn observe(&mut self, rows_read: u64, busy: Duration) {
+        self.rows_read += rows_read as f64;
+        self.busy = self.busy.saturating_add(busy);
+    }
+
+    /// The rows of each next slice, if `rows_left` have yet to be cut.
+    pub fn rows(&self, rows_left: f64) -> f64 {
+        let busy = self.busy.as_secs_f64();
+        let Some(slots) = self.slots.filter(|_| busy > 0.0 && self.rows_read >= self.planned_rows)
+        else {
+            return self.planned_rows;
+        };
+        let a_row = busy / self.rows_read;
+        let grown = (SHARE_OF_AGE * busy / slots).max(slots / EASY_RATE).min(LONGEST_SLICE);
+        let left = rows_left * a_row;
+        // Below the square root, starting the slices would take longer than running one.
+        let ending = (left / (LAST_WAVES * slots)).max((left / HIGHEST_RATE).sqrt());
+        let rows = (grown / a_row).max(self.planned_rows).min(ending.max(SHORTEST_SLICE) / a_row);
+        rows.clamp(self.planned_rows / MOST_SHRINKING, self.planned_rows * MOST_GROWTH).max(1.0)
+    }
+}

@@ -1,0 +1,23 @@
+//! The few loops that the compiler does not vectorise by itself, written for AVX2.
+//!
+//! A build for another processor gets the portable versions. The unpacking functions return how many
+//! groups they did, which may be none, and the caller's scalar loop does the rest.
+
+#[cfg(target_feature = "avx2")]
+mod avx2;
+#[cfg_attr(target_feature = "avx2", allow(dead_code))]
+mod portable;
+#[cfg(test)]
+mod tests;
+
+#[cfg(target_feature = "avx2")]
+pub use avx2::*;
+#[cfg(not(target_feature = "avx2"))]
+pub use portable::*;
+
+/// The state of a running sum of packed differences. All arithmetic wraps around.
+pub struct RunningSum {
+    pub last_value: i64,
+    /// It is added to each packed number.
+    pub least_difference: i64,
+}

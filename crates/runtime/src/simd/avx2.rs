@@ -1,0 +1,285 @@
+//! This file is compiled only if the whole program may use AVX2. That alone makes every intrinsic
+//! safe that takes no pointer.
+
+use std::arch::x86_64::*;
+
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::ArrowNativeType;
+
+use super::{RunningSum, portable};
+use crate::gather::gather;
+
+/// A number of up to so many bits lies within four bytes, wherever it begins.
+const WIDEST: usize = 25;
+
+/// By width: the four bytes that hold each of eight numbers, and the bit at which it begins in them.
+/// The upper half of the vector is loaded from the byte at which the fifth number begins.
+static LAYOUTS: [([u32; 8], [u32; 8]); WIDEST + 1] = {
+    let (mut layouts, mut step) = ([([0; 8], [0; 8]); WIDEST + 1], 0);
+    while step < 8 * (WIDEST + 1) {
+        let (width, lane) = (step / 8, step % 8);
+        let byte = lane * width / 8 - if lane < 4 { 0 } else { width / 2 };
+        layouts[width].0[lane] = 0x0302_0100 + 0x0101_0101 * byte as u32;
+        layouts[width].1[lane] = (lane * width % 8) as u32;
+        step += 1;
+    }
+    layouts
+};
+
+/// Calls `store` with each group and its eight numbers, for as long as both loads stay in `packed`.
+#[inline(always)]
+fn for_each_group<T>(
+    packed: &[u8],
+    width: usize,
+    groups: &mut [T],
+    mut store: impl FnMut(&mut T, __m256i),
+) -> usize {
+    let (Some((bytes, shifts)), Some(last_start)) =
+        (LAYOUTS.get(width), packed.len().checked_sub(width / 2 + 16))
+    else {
+        return 0;
+    };
+    // SAFETY: the last group starts at `last_start` or before, and its loads end `width / 2 + 16`
+    // bytes after its start.
+    unsafe {
+        let (bytes, shifts) = (load(bytes), load(shifts));
+        let mask = _mm256_set1_epi32((1 << width) - 1);
+        let unpack = |(at, group): (usize, &mut T)| {
+            let low = packed.as_ptr().add(at * width);
+            let halves = _mm256_loadu2_m128i(low.add(width / 2).cast(), low.cast());
+            let words = _mm256_srlv_epi32(_mm256_shuffle_epi8(halves, bytes), shifts);
+            store(group, _mm256_and_si256(words, mask));
+        };
+        // The first loop is unrolled where the caller has a constant number of groups.
+        if groups.len() * width <= last_start {
+            groups.iter_mut().enumerate().for_each(unpack);
+            return groups.len();
+        }
+        groups[..=last_start / width].iter_mut().enumerate().for_each(unpack);
+        last_start / width + 1
+    }
+}
+
+#[inline(always)]
+fn load(lanes: &[u32; 8]) -> __m256i {
+    // SAFETY: the array has 32 bytes.
+    unsafe { _mm256_loadu_si256(lanes.as_ptr().cast()) }
+}
+
+/// Unpacks groups of eight numbers of `width` bits, lowest bit first. Returns how many it did.
+#[inline]
+pub fn unpack(packed: &[u8], width: usize, groups: &mut [[u32; 8]]) -> usize {
+    // SAFETY: a group has 32 bytes.
+    for_each_group(packed, width, groups, |group, numbers| unsafe {
+        _mm256_storeu_si256(group.as_mut_ptr().cast(), numbers)
+    })
+}
+
+/// Each lane plus all lanes before it.
+#[inline(always)]
+fn prefix_sums(numbers: __m256i) -> __m256i {
+    // SAFETY: none takes a pointer.
+    unsafe {
+        let pairs = _mm256_add_epi32(numbers, _mm256_slli_si256::<4>(numbers));
+        let fours = _mm256_add_epi32(pairs, _mm256_slli_si256::<8>(pairs));
+        let totals = _mm256_shuffle_epi32::<0xff>(fours);
+        _mm256_add_epi32(fours, _mm256_permute2x128_si256::<0x08>(totals, totals))
+    }
+}
+
+/// Like [`unpack`], for differences, which it sums. Only the low half of `sum` stays right.
+#[inline(always)]
+pub fn unpack_sums_32(
+    packed: &[u8],
+    width: usize,
+    sum: &mut RunningSum,
+    groups: &mut [[i32; 8]],
+) -> usize {
+    // SAFETY: a group has 32 bytes.
+    unsafe {
+        let least = _mm256_set1_epi32(sum.least_difference as i32);
+        let mut last = _mm256_set1_epi32(sum.last_value as i32);
+        let count = for_each_group(packed, width, groups, |group, numbers| {
+            let sums = prefix_sums(_mm256_add_epi32(numbers, least));
+            _mm256_storeu_si256(group.as_mut_ptr().cast(), _mm256_add_epi32(last, sums));
+            last = _mm256_add_epi32(last, _mm256_permutevar8x32_epi32(sums, _mm256_set1_epi32(7)));
+        });
+        sum.last_value = _mm256_cvtsi256_si32(last).into();
+        count
+    }
+}
+
+/// Like [`unpack`], for differences, which it sums. Eight numbers of [`WIDEST`] bits add up in 32.
+#[inline(always)]
+pub fn unpack_sums_64(
+    packed: &[u8],
+    width: usize,
+    sum: &mut RunningSum,
+    groups: &mut [[i64; 8]],
+) -> usize {
+    let times = |factor: i64| sum.least_difference.wrapping_mul(factor);
+    // SAFETY: a group has 64 bytes.
+    unsafe {
+        let low_steps = _mm256_setr_epi64x(times(1), times(2), times(3), times(4));
+        let high_steps = _mm256_add_epi64(low_steps, _mm256_set1_epi64x(times(4)));
+        let mut last = _mm256_set1_epi64x(sum.last_value);
+        let count = for_each_group(packed, width, groups, |group, numbers| {
+            let sums = prefix_sums(numbers);
+            let low = _mm256_cvtepu32_epi64(_mm256_castsi256_si128(sums));
+            let high = _mm256_cvtepu32_epi64(_mm256_extracti128_si256::<1>(sums));
+            let (low, high) =
+                (_mm256_add_epi64(low, low_steps), _mm256_add_epi64(high, high_steps));
+            _mm256_storeu_si256(group.as_mut_ptr().cast(), _mm256_add_epi64(last, low));
+            _mm256_storeu_si256(group.as_mut_ptr().add(4).cast(), _mm256_add_epi64(last, high));
+            last = _mm256_add_epi64(last, _mm256_permute4x64_epi64::<0xff>(high));
+        });
+        sum.last_value = _mm256_extract_epi64::<0>(last);
+        count
+    }
+}
+
+/// Like [`unpack_sums_64`], for values that are skipped: it only moves `sum` past them.
+#[inline(always)]
+pub fn skip_sums(packed: &[u8], width: usize, sum: &mut RunningSum, groups: usize) -> usize {
+    // The numbers of so many groups add up in 32 bits.
+    let groups = &mut [(); 1 << (32 - 3 - WIDEST)][..groups.min(1 << (32 - 3 - WIDEST))];
+    // SAFETY: none takes a pointer.
+    unsafe {
+        let mut lanes = _mm256_setzero_si256();
+        let add = |_: &mut (), numbers| lanes = _mm256_add_epi32(lanes, numbers);
+        let count = for_each_group(packed, width, groups, add);
+        let total = _mm256_extract_epi32::<7>(prefix_sums(lanes)) as u32;
+        let least = sum.least_difference.wrapping_mul(8 * count as i64);
+        sum.last_value = sum.last_value.wrapping_add(least).wrapping_add(total.into());
+        count
+    }
+}
+
+/// A value for each bit of `present`: the next of `dense` if the bit is set, and otherwise zero.
+pub fn spread<T: ArrowNativeType>(dense: &[T], present: &BooleanBuffer) -> Vec<T> {
+    /// For each mask of eight lanes: the lane that each takes its value from, or all ones for none.
+    static SOURCES: [[u32; 8]; 256] = {
+        let (mut table, mut step) = ([[u32::MAX; 8]; 256], 0_usize);
+        while step < 256 * 8 {
+            let (mask, lane) = (step / 8, step % 8);
+            if mask >> lane & 1 == 1 {
+                table[mask][lane] = (mask % (1 << lane)).count_ones();
+            }
+            step += 1;
+        }
+        table
+    };
+    /// Each bit of the index twice.
+    const DOUBLED: [u8; 16] =
+        [0, 3, 12, 15, 48, 51, 60, 63, 192, 195, 204, 207, 240, 243, 252, 255];
+    if ![4, 8, 16].contains(&size_of::<T>()) {
+        return portable::spread(dense, present);
+    }
+    let a_vector = 32 / size_of::<T>();
+    let lanes_of = |bits: u8| {
+        (0..(8 / a_vector).ilog2()).fold(bits, |bits, _| DOUBLED[usize::from(bits % 16)])
+    };
+    let words = present.len().div_ceil(64);
+    let (mut values, mut rest) = (Vec::<T>::with_capacity(64 * words), dense);
+    let (mut out, mut padded) = (values.as_mut_ptr(), [T::default(); 64]);
+    for mut word in present.bit_chunks().iter_padded().take(words) {
+        let source = match rest.first_chunk() {
+            Some(source) => source,
+            None => {
+                padded[..rest.len()].copy_from_slice(rest);
+                &padded
+            }
+        };
+        let mut next = source.as_ptr();
+        rest = &rest[word.count_ones() as usize..];
+        for _ in 0..64 / a_vector {
+            let bits = (word % (1 << a_vector)) as u8;
+            // SAFETY: each step moves `next` by at most a vector, so all loads stay within the 64
+            // values of `source`. Each word stores 64 values, for which `values` has room.
+            unsafe {
+                let lanes = load(&SOURCES[usize::from(lanes_of(bits))]);
+                let moved = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(next.cast()), lanes);
+                let kept = _mm256_andnot_si256(_mm256_srai_epi32::<31>(lanes), moved);
+                _mm256_storeu_si256(out.cast(), kept);
+                (next, out) = (next.add(bits.count_ones() as usize), out.add(a_vector));
+            }
+            word >>= a_vector;
+        }
+    }
+    // SAFETY: the words have covered every bit.
+    unsafe { values.set_len(present.len()) };
+    values
+}
+
+/// The first boolean becomes the lowest bit.
+#[inline(always)]
+pub fn pack_booleans(booleans: &[bool; 64]) -> u64 {
+    booleans.as_chunks::<32>().0.iter().rfold(0, |word, half| {
+        // SAFETY: a half has 32 bytes.
+        let bits = unsafe {
+            _mm256_movemask_epi8(_mm256_slli_epi16::<7>(_mm256_loadu_si256(half.as_ptr().cast())))
+        };
+        word << 32 | u64::from(bits as u32)
+    })
+}
+
+/// The bit of `bitmap` at each of `places`. A place beyond its end gets its last bit.
+#[inline(always)]
+pub fn bits_at(bitmap: &[u8], places: &[u32; 64]) -> u64 {
+    if !(4..1 << 29).contains(&bitmap.len()) {
+        return portable::bits_at(bitmap, places);
+    }
+    let (last_bit, last_word) = (8 * bitmap.len() - 1, bitmap.len() - 4);
+    // SAFETY: no word that is gathered begins after `last_word`.
+    let eight = |places: &[u32; 8]| unsafe {
+        let places = _mm256_min_epu32(load(places), _mm256_set1_epi32(last_bit as i32));
+        let aligned = _mm256_slli_epi32::<2>(_mm256_srli_epi32::<5>(places));
+        let starts = _mm256_min_epu32(aligned, _mm256_set1_epi32(last_word as i32));
+        let words = _mm256_i32gather_epi32::<1>(bitmap.as_ptr().cast(), starts);
+        let shifts = _mm256_sub_epi32(places, _mm256_slli_epi32::<3>(starts));
+        let signs = _mm256_slli_epi32::<31>(_mm256_srlv_epi32(words, shifts));
+        _mm256_movemask_ps(_mm256_castsi256_ps(signs)) as u64
+    };
+    places.as_chunks().0.iter().rfold(0, |word, places| word << 8 | eight(places))
+}
+
+/// The value at each of `rows`, for values of 32 bits. A row beyond the end gets the last value.
+pub fn gather_32<T: ArrowNativeType>(values: &[T], rows: &[u32]) -> Vec<T> {
+    let last = i32::try_from(values.len().wrapping_sub(1));
+    let (Ok(last), 4) = (last, size_of::<T>()) else { return gather(values, rows, |it| it) };
+    let ((groups, rest), mut gathered) = (rows.as_chunks(), Vec::<T>::with_capacity(rows.len()));
+    // SAFETY: no position is beyond `last`, and eight values are written for each of `groups`.
+    unsafe {
+        let out = gathered.as_mut_ptr().cast::<__m256i>();
+        for (at, group) in groups.iter().enumerate() {
+            let positions = _mm256_min_epu32(load(group), _mm256_set1_epi32(last));
+            let eight = _mm256_i32gather_epi32::<4>(values.as_ptr().cast(), positions);
+            _mm256_storeu_si256(out.add(at), eight);
+        }
+        gathered.set_len(8 * groups.len());
+    }
+    gathered.extend(rest.iter().map(|&row| values[row.min(last as u32) as usize]));
+    gathered
+}
+
+/// A bit for each of `slots` that is zero, or whose bits under `mask` are `tag`.
+#[inline(always)]
+pub fn empty_or_tagged(slots: &[u32; 8], mask: u32, tag: u32) -> u8 {
+    // SAFETY: none takes a pointer.
+    unsafe {
+        let tags = _mm256_and_si256(load(slots), _mm256_set1_epi32(mask as i32));
+        let tagged = _mm256_cmpeq_epi32(tags, _mm256_set1_epi32(tag as i32));
+        let empty = _mm256_cmpeq_epi32(load(slots), _mm256_setzero_si256());
+        _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_or_si256(tagged, empty))) as u8
+    }
+}
+
+/// A bit for each of `bytes` that is `wanted`.
+#[inline(always)]
+pub fn places_of_byte(bytes: &[u8; 32], wanted: u8) -> u32 {
+    // SAFETY: the array has 32 bytes.
+    unsafe {
+        let bytes = _mm256_loadu_si256(bytes.as_ptr().cast());
+        _mm256_movemask_epi8(_mm256_cmpeq_epi8(bytes, _mm256_set1_epi8(wanted as i8))) as u32
+    }
+}

@@ -1,0 +1,64 @@
+//! The functions of `avx2.rs`, which describes them, for any processor.
+
+use arrow::buffer::BooleanBuffer;
+
+use super::RunningSum;
+use crate::gather::gather;
+
+pub fn unpack(packed: &[u8], width: usize, groups: &mut [[u32; 8]]) -> usize {
+    for (at, group) in groups.iter_mut().enumerate() {
+        let Some(packed) = packed.get(at * width..(at + 1) * width + 16) else { return at };
+        *group = std::array::from_fn(|index| {
+            let bit = index * width;
+            let word = packed[bit / 8..].first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
+            (word >> (bit % 8) & ((1 << width) - 1)) as u32
+        });
+    }
+    groups.len()
+}
+
+pub fn unpack_sums_32(_: &[u8], _: usize, _: &mut RunningSum, _: &mut [[i32; 8]]) -> usize {
+    0
+}
+
+pub fn unpack_sums_64(_: &[u8], _: usize, _: &mut RunningSum, _: &mut [[i64; 8]]) -> usize {
+    0
+}
+
+pub fn skip_sums(_: &[u8], _: usize, _: &mut RunningSum, _: usize) -> usize {
+    0
+}
+
+pub fn spread<T: Copy + Default>(dense: &[T], present: &BooleanBuffer) -> Vec<T> {
+    let mut values = vec![T::default(); present.len()];
+    present.set_indices().zip(dense).for_each(|(row, &value)| values[row] = value);
+    values
+}
+
+/// One multiplication gathers eight bytes into eight bits.
+#[inline(always)]
+pub fn pack_booleans(booleans: &[bool; 64]) -> u64 {
+    booleans.as_chunks::<8>().0.iter().rfold(0, |word, eight| {
+        let bytes = u64::from_le_bytes(eight.map(u8::from));
+        word << 8 | bytes.wrapping_mul(0x0102_0408_1020_4080) >> 56
+    })
+}
+
+pub fn bits_at(bitmap: &[u8], places: &[u32; 64]) -> u64 {
+    let bit = |place: usize| bitmap[place / 8] >> (place % 8) & 1 == 1;
+    pack_booleans(&places.map(|place| bit((place as usize).min(8 * bitmap.len() - 1))))
+}
+
+pub fn gather_32<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
+    gather(values, rows, |it| it)
+}
+
+#[inline(always)]
+pub fn empty_or_tagged(slots: &[u32; 8], mask: u32, tag: u32) -> u8 {
+    slots.iter().rfold(0, |bits, &slot| bits << 1 | u8::from((slot == 0) | (slot & mask == tag)))
+}
+
+#[inline(always)]
+pub fn places_of_byte(bytes: &[u8; 32], wanted: u8) -> u32 {
+    bytes.iter().rfold(0, |bits, &byte| bits << 1 | u32::from(byte == wanted))
+}

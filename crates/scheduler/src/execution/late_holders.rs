@@ -1,0 +1,231 @@
+//! What a query does about a worker that is late, whether silent, slow to serve or cut off.
+//!
+//! There is one rule: spend on doing without the worker about as much as waiting for it has cost. So a
+//! short pause costs only its own time, and a long one at most about twice that of a loss. Nothing is
+//! deleted and no reader is stopped. Outputs get second sources, and running readers turn to those.
+//!
+//! A holder that answers pays for each second source with the slot time that its readers have lost. A
+//! silent one needs no such account: its second sources run only while it is silent and holds the
+//! query up, and are called off when it speaks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pivotwell_protocol::profile::DiscardReason;
+use pivotwell_protocol::{AttemptId, Blocks, Piece, Selection, StageId, StalledReader, WorkerId};
+
+use super::QueryExecution;
+use crate::context::Context;
+use crate::ledger::{Attempt, Loss, Outputs};
+use crate::workers::Liveness;
+
+/// A silent holder holds a query up once one in so many of its attempts wait for nothing else.
+const STALLED_DIVISOR: usize = 4;
+/// A reader that waits for a silent holder keeps memory that the second sources may need. So it is
+/// given up once it has waited this many times as long as it had worked.
+const LONGEST_WAIT_FACTOR: u32 = 3;
+/// How long a query places no task on a worker that it avoids, as after paying for a second source.
+const AVOIDED_FOR: Duration = Duration::from_secs(30);
+/// Reads of a holder that the coordinator hears are left to fail after this, unless it is being relieved.
+const LONGEST_WAIT_UNRELIEVED: Duration = Duration::from_secs(8);
+
+impl QueryExecution {
+    /// Takes a heartbeat's word that a reader on `worker` can only wait.
+    pub fn reader_stalled(
+        &mut self,
+        cx: &mut Context<'_>,
+        worker: WorkerId,
+        reader: &StalledReader,
+    ) {
+        let Some(id) = cx.workers.at(&reader.holder) else { return };
+        self.await_if_worth_it(cx, id, reader.stall.waited);
+        let (Some(holder), Some(on)) = (cx.workers.get(id), cx.workers.get(worker)) else { return };
+        // A holder that has said nothing for most of the stall is about to be found silent.
+        let answers = cx.now < holder.heard_at + holder.pace.beat + reader.stall.waited / 2;
+        let is_late = reader.stall.is_lagging || reader.stall.waited >= holder.pace.patience;
+        let is_slow = is_late && !cx.workers.is_busy_serving(holder, cx.now);
+        if !answers || holder.is_catching_up(cx.now) || !(is_slow || holder.cut_off) {
+            return;
+        }
+        let lost = on.pace.beat.mul_f64(cx.workers.slots_a_task());
+        let own = on.running.iter().filter(|(query, _)| *query == self.term.query);
+        let stalled = own.filter(|(_, attempt)| reader.attempt.is_none_or(|it| it == *attempt));
+        for attempt in stalled.filter_map(|(_, attempt)| self.ledger.attempts().get(attempt)) {
+            if holder.cut_off || !self.reads_a_share(attempt) {
+                self.stalls.charge(id, (attempt.stage, worker), lost, cx.now);
+            }
+        }
+    }
+
+    /// A read from a holder whose link is full can meet seconds of silence. If it failed, all of that
+    /// holder's outputs would be lost, so it goes on trying while that would cost more.
+    fn await_if_worth_it(&self, cx: &mut Context<'_>, id: WorkerId, waited: Duration) {
+        let Some(holder) = cx.workers.get(id) else { return };
+        let is_worth_it = waited * holder.hello.slots < self.ledger.work_on(id)
+            && waited < LONGEST_WAIT_UNRELIEVED
+            || self.ledger.has_second_sources_for(id) && waited < AVOIDED_FOR;
+        if is_worth_it && waited >= holder.pace.patience / 4 {
+            cx.workers.await_holder(id);
+        }
+    }
+
+    /// To send one share of a hot bucket, a holder sifts the whole bucket. Neither its rows nor its bytes
+    /// show that work, so such a reader cannot tell a slow holder from a busy one.
+    fn reads_a_share(&self, attempt: &Attempt) -> bool {
+        let pieces = &self.ledger.stage(attempt.stage).stage.slices[attempt.slice].slice.pieces;
+        pieces.iter().any(|piece| {
+            matches!(piece, Piece::Blocks(Blocks { selection: Selection::Shares { .. }, .. }))
+        })
+    }
+
+    /// Reads of cut-off holders go through the coordinator, which interrupts them when it has no room.
+    pub(super) fn charge_cut_off_holders(&mut self, cx: &Context<'_>, interrupted: &Attempt) {
+        let Attempt { stage, worker, started_at, .. } = *interrupted;
+        for (holder, _) in cx.workers.iter().filter(|(_, it)| it.cut_off) {
+            self.stalls.charge(holder, (stage, worker), cx.now - started_at, cx.now);
+        }
+    }
+
+    /// To be called at each tick.
+    pub fn tend_late_holders(&mut self, cx: &mut Context<'_>) {
+        self.exclusions.expire(cx.now);
+        if !cx.workers.silent().is_empty() {
+            self.tend_silent_workers(cx);
+        }
+        for (holder, stages) in self.stalls.take_due() {
+            self.relieve(cx, holder, &stages);
+        }
+        for holder in self.stalls.take_forgiven(cx.now) {
+            if cx.is(holder, Liveness::Active) {
+                self.call_off_second_sources(cx, holder, DiscardReason::WorkerSlow);
+            }
+        }
+        if let moves @ [_, ..] = self.ledger.moves() {
+            for attempt in self.ledger.attempts().values() {
+                self.deployment.tell_moves(cx, attempt.worker, self.term.query, moves);
+            }
+        }
+    }
+
+    fn tend_silent_workers(&mut self, cx: &mut Context<'_>) {
+        let stalled = self.stalled_by_silence(cx);
+        let attempts = self.ledger.attempts().values();
+        let heard = attempts.filter(|it| cx.is(it.worker, Liveness::Active)).count();
+        let is_held_up = !stalled.is_empty() && stalled.len() * STALLED_DIVISOR >= heard;
+        for id in cx.workers.silent().clone() {
+            let Some(worker) = cx.workers.get(id) else { continue };
+            let (heard_at, silence) = (worker.heard_at, cx.now.saturating_sub(worker.heard_at));
+            if is_held_up || silence * worker.hello.slots >= self.ledger.work_on(id) {
+                self.do_without_silent(cx, id);
+            }
+            self.abandon_where(cx, DiscardReason::WorkerSilent, |_, attempt| {
+                attempt.worker == id && silence >= heard_at.saturating_sub(attempt.started_at)
+            });
+        }
+        let mut stages = BTreeSet::new();
+        for (id, holder, waited) in stalled {
+            let attempt = self.ledger.attempts().get(&id);
+            let Some(attempt) = attempt.filter(|_| self.stalls.does_without(holder)) else {
+                continue;
+            };
+            let worked = (cx.now - attempt.started_at).saturating_sub(waited);
+            if waited >= worked * LONGEST_WAIT_FACTOR {
+                self.abandon(cx, id, DiscardReason::InputLost);
+            } else {
+                stages.insert(attempt.stage);
+            }
+        }
+        for stage in stages {
+            // The query may have started over for the sake of another of them.
+            if self.ledger.stages().contains_key(&stage) {
+                self.ensure_inputs(cx, stage);
+            }
+        }
+    }
+
+    /// The attempts that wait for a silent holder, each with the holder and the time.
+    fn stalled_by_silence(&self, cx: &Context<'_>) -> Vec<(AttemptId, WorkerId, Duration)> {
+        let stalled = self.ledger.attempts().iter().filter_map(|(&id, attempt)| {
+            let on = cx.workers.get(attempt.worker).filter(|it| it.liveness == Liveness::Active)?;
+            let mut own = on.stalled_readers.iter().filter(|it| it.query == self.term.query);
+            own.find_map(|reader| {
+                let holder =
+                    cx.workers.at(&reader.holder).filter(|&it| cx.is(it, Liveness::Silent))?;
+                let is_own = reader
+                    .attempt
+                    .map_or_else(|| self.may_await_broadcast(attempt, holder), |it| it == id);
+                is_own.then_some((id, holder, reader.stall.waited))
+            })
+        });
+        stalled.collect()
+    }
+
+    /// Whether the attempt may be one of those that wait for a broadcast from the silent `holder`. One
+    /// that has begun since the query does without that holder, such as a second source, is not.
+    fn may_await_broadcast(&self, attempt: &Attempt, holder: WorkerId) -> bool {
+        let fragment = &self.ledger.stage(attempt.stage).stage.fragment;
+        let is_lost = |side: &Blocks| self.ledger.has_lost(side.exchange, &Outputs::All);
+        fragment.broadcasts().next().is_some()
+            && (!self.stalls.does_without(holder) || fragment.sides().any(is_lost))
+    }
+
+    /// Makes `worker` the query's last resort for a while.
+    pub fn avoid(&mut self, worker: WorkerId, now: Duration) {
+        self.exclusions.avoid(worker, now + AVOIDED_FOR);
+    }
+
+    /// From now on no new reader waits for the silent `holder`. Its outputs are read from their
+    /// replicas, or get second sources when they are needed.
+    pub(super) fn do_without_silent(&mut self, cx: &Context<'_>, holder: WorkerId) {
+        if self.stalls.do_without(holder) {
+            self.trace.fault(cx.now, Some(holder), "fell silent");
+            self.trace.expenses.blame(holder, DiscardReason::WorkerSilent);
+            self.ledger.lose_outputs(holder, Loss::Silent);
+        }
+    }
+
+    /// A worker that was silent is back, or has claimed its outputs after a takeover.
+    pub fn welcome_back(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        self.stalls.welcome_back(worker);
+        self.ledger.restore_outputs(worker);
+        self.call_off_second_sources(cx, worker, DiscardReason::WorkerSilent);
+    }
+
+    fn call_off_second_sources(
+        &mut self,
+        cx: &mut Context<'_>,
+        holder: WorkerId,
+        why: DiscardReason,
+    ) {
+        self.abandon_where(cx, why, |execution, attempt| {
+            execution.ledger.first_holder(attempt.stage, attempt.slice) == Some(holder)
+        });
+        self.ledger.call_off_second_sources(holder);
+    }
+
+    /// Asks for second sources of what `stages` read from `holder`, as far as its account pays for them.
+    fn relieve(&mut self, cx: &mut Context<'_>, holder: WorkerId, stages: &BTreeSet<StageId>) {
+        let Some(is_cut_off) = cx.workers.get(holder).map(|it| it.cut_off) else { return };
+        let stages = stages.iter().filter_map(|stage| self.ledger.stages().get(stage));
+        let reads: BTreeSet<_> = stages.flat_map(|entry| &entry.reads).collect();
+        let slices = reads.into_iter().flat_map(|&id| self.ledger.replaceable(id, holder));
+        for (stage, slice) in slices.collect::<BTreeSet<_>>() {
+            let entry = self.ledger.stage(stage);
+            let cost = entry.usual(slice, entry.timing.busy.as_secs_f64()).unwrap_or_default();
+            let account = self.stalls.account(holder);
+            if !account.can_pay(cost, cx.now) || !(is_cut_off || cx.workers.rest(holder, cx.now)) {
+                return;
+            }
+            if account.pay(cost, cx.now) {
+                let (what, reason) = match is_cut_off {
+                    true => ("was cut off from its peers", DiscardReason::WorkerCutOff),
+                    false => ("was slow to serve its outputs", DiscardReason::WorkerSlow),
+                };
+                self.trace.fault(cx.now, Some(holder), what);
+                self.trace.expenses.blame(holder, reason);
+            }
+            self.avoid(holder, cx.now);
+            self.ledger.want_second_source(stage, slice, holder);
+        }
+    }
+}

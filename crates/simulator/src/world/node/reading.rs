@@ -1,0 +1,92 @@
+//! How a make-believe attempt reads: it waits for holders that are late, and follows moved outputs.
+//!
+//! An attempt that has to wait keeps the manifests that it began with and the outputs that it has read,
+//! as a real one does. So it may join rows from before a move with rows from after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pivotwell_protocol::{
+    AttemptId, Blocks, ExchangeId, Failure, Manifest, Stall, StalledReader, Task, WorkerId,
+};
+
+use super::READ_DEADLINE;
+use crate::execute::Stored;
+use crate::world::World;
+
+const TIME_OF_A_SLOW_REPLY: Duration = Duration::from_secs(1);
+
+pub struct Reading {
+    pub task: Task,
+    pub worker: WorkerId,
+    began: Duration,
+    manifests: BTreeMap<ExchangeId, Arc<Manifest>>,
+    /// By the attempt that the manifest names.
+    read: BTreeMap<(ExchangeId, AttemptId), Rc<Stored>>,
+    pub called: BTreeSet<usize>,
+    /// The holder that it waits for, and whether that one answers at all.
+    pub awaited: Option<(usize, bool)>,
+}
+
+impl Reading {
+    pub fn stalled(&self, now: Duration) -> Option<StalledReader> {
+        let ((holder, is_lagging), Task { query, attempt, .. }) = (self.awaited?, &self.task);
+        let stall = Stall { waited: now - self.began, is_lagging };
+        Some(StalledReader {
+            query: *query,
+            attempt: Some(*attempt),
+            holder: holder.to_string(),
+            stall,
+        })
+    }
+}
+
+impl World {
+    pub(super) fn begin_reading(&self, node: usize, worker: WorkerId, task: Task) -> Reading {
+        let own = self.nodes[node].manifests.iter().filter(|(key, _)| key.0 == task.query);
+        let manifests = own.map(|(key, manifest)| (key.1, manifest.clone())).collect();
+        let (read, called, awaited) = Default::default();
+        Reading { task, worker, began: self.now, manifests, read, called, awaited }
+    }
+
+    /// If it has to wait, it sets `awaited` and fails.
+    pub(super) fn fetch_blocks(
+        &self,
+        node: usize,
+        reading: &mut Reading,
+        blocks: &Blocks,
+    ) -> Result<Vec<Rc<Stored>>, Failure> {
+        let (query, exchange, state) = (reading.task.query, blocks.exchange, &self.nodes[node]);
+        let manifest = reading.manifests[&exchange].clone();
+        let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
+        let fetched = outputs.iter().filter(|output| output.rows.0 > 0).map(|output| {
+            if let Some(stored) = reading.read.get(&(exchange, output.attempt)) {
+                return Ok(stored.clone());
+            }
+            let moved = state.moves.get(&query).and_then(|it| it.follow(exchange, output.attempt));
+            let listed = (&manifest.holders[output.holder as usize], output.attempt);
+            let (address, attempt) = moved.map_or(listed, |it| (&it.holder, it.to));
+            let holder: usize = address.parse().unwrap_or_default();
+            reading.called.extend(Some(holder).filter(|&it| it != node));
+            let answers = self.reaches(Some(node), holder);
+            let until = match answers {
+                true if holder == node => Duration::ZERO,
+                true => self.nodes[holder].slow_until.min(reading.began + TIME_OF_A_SLOW_REPLY),
+                false => {
+                    let awaited = state.awaited.get(&holder).copied().unwrap_or_default();
+                    awaited.max(reading.began + READ_DEADLINE)
+                }
+            };
+            if self.now < until {
+                reading.awaited = Some((holder, answers));
+                return Err(Failure::Cancelled);
+            }
+            let stored = self.fetch(Some(node), address, (query, attempt, exchange))?;
+            reading.read.insert((exchange, output.attempt), stored.clone());
+            Ok(stored)
+        });
+        fetched.collect()
+    }
+}

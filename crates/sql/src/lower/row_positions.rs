@@ -1,0 +1,35 @@
+//! Gives scans the columns by which the planner can leave their wide ones behind, and fetch them late.
+
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use pivotwell_executor::program::Table;
+
+use super::Lowering;
+use crate::selectivity::Profile;
+
+impl Lowering {
+    /// A query that reads a view which hides rows gets none: a fetch would show where its rows lie.
+    pub(super) fn define_row_positions(&mut self) -> Result<()> {
+        let definitions = &mut self.definitions;
+        for &(table, first_column) in &self.scans {
+            let is_parquet = matches!(definitions.program.table(table)?, Table::Parquet { .. });
+            if !is_parquet || definitions.hides_rows {
+                continue;
+            }
+            let listing = &definitions.tables[table.index()];
+            let (name, rows) = (format!("row of {}", listing.name), listing.catalog_rows);
+            let mut define = || {
+                let id = definitions.column(
+                    &name,
+                    &DataType::Int64,
+                    Profile::of_type(&DataType::Int64),
+                )?;
+                definitions.columns[id.index()].distinct = Some(rows.0 as f64);
+                Result::<_>::Ok(id)
+            };
+            let positions = [define()?, define()?];
+            definitions.columns[first_column.index()].row_positions = Some(positions);
+        }
+        Ok(())
+    }
+}

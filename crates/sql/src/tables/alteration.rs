@@ -1,0 +1,347 @@
+//! `ALTER TABLE` for columns and keys. It yields the table's new definition, and a query that writes
+//! all of its rows again. So the new constraints are checked as in any other write.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
+use datafusion::sql::sqlparser::ast::{
+    self, AlterColumnOperation, AlterTableOperation, ColumnDef, Ident, TableConstraint,
+};
+use itertools::Itertools;
+use pivotwell_catalog::{
+    Clustering, ColumnRule, Constraints, Conversions, Directory, DirectoryChange, Fields, Layout,
+    QualifiedName, RelationEntry, Rounding, TableDefinition,
+};
+use pivotwell_dialect::{folded, quote_identifier};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::creation::query;
+
+pub struct Alteration {
+    pub name: QualifiedName,
+    has_views: bool,
+    copies: usize,
+    /// The time zone and the instant in which the defaults were written.
+    origin: Option<String>,
+    columns: Vec<AlteredColumn>,
+    keys: Vec<AlteredKey>,
+    cluster_by: Vec<String>,
+    /// What the directory must follow.
+    changes: Vec<DirectoryChange>,
+}
+
+struct AlteredColumn {
+    field: Field,
+    rule: ColumnRule,
+    length: Option<u32>,
+    rounding: Rounding,
+    /// In SQL, over the table's old columns.
+    value: String,
+}
+
+struct AlteredKey {
+    columns: Vec<String>,
+    is_primary: bool,
+    /// Set if it was given one, which its index in the directory has.
+    name: Option<String>,
+}
+
+impl Alteration {
+    /// Begins with the table of this `entry` as it is.
+    pub fn new(
+        directory: &Directory,
+        entry: &RelationEntry,
+        table: &TableDefinition,
+        layout: &Layout,
+    ) -> Self {
+        let (columns, mut keys) = take_apart(table, layout, |name, _| quote_identifier(name));
+        for (named, index) in directory.indexes_of(entry.id).filter(|(_, it)| it.is_unique) {
+            let key = keys
+                .iter_mut()
+                .rfind(|it| it.columns == index.columns && !it.is_primary && it.name.is_none());
+            key.into_iter().for_each(|it| it.name = Some(named.name.clone()));
+        }
+        let (name, copies, origin) =
+            (table.full_name(), layout.copies, layout.constraints.conversions.zone.clone());
+        let has_views = !directory.dependents(&[entry.id]).is_empty();
+        let cluster_by = layout
+            .clustering
+            .columns
+            .iter()
+            .map(|&at| table.schema.field(at).name().clone())
+            .collect();
+        Self { name, has_views, copies, origin, columns, keys, cluster_by, changes: Vec::new() }
+    }
+
+    pub fn has_column(&self, name: &Ident) -> bool {
+        self.position(name).is_ok()
+    }
+
+    /// A statement that would create a table with only this column.
+    pub fn table_of(column: &ColumnDef) -> ast::CreateTable {
+        CreateTableBuilder::new(Ident::new("added").into()).columns(vec![column.clone()]).build()
+    }
+
+    /// Adds the column of [such a table](Self::table_of). The present rows get its default.
+    pub fn add_column(&mut self, table: &TableDefinition, layout: &Layout) -> Result<()> {
+        let (columns, keys) =
+            take_apart(table, layout, |_, rule| rule.default.clone().unwrap_or("NULL".into()));
+        for column in columns {
+            self.check_free(column.field.name())?;
+            self.take_origin(&column, &layout.constraints.conversions.zone)?;
+            self.columns.push(column);
+        }
+        keys.into_iter().try_for_each(|key| self.add_key(key))
+    }
+
+    /// A table has one time zone and one instant for the texts in all its defaults.
+    fn take_origin(&mut self, new: &AlteredColumn, origin: &Option<String>) -> Result<()> {
+        let may_read_a_time = |it: &AlteredColumn| {
+            let is_one_text = |sql: &str| {
+                sql.starts_with('\'') && sql.ends_with('\'') && sql.matches('\'').count() == 2
+            };
+            let holds_times =
+                it.field.data_type().is_temporal() || it.field.data_type().is_nested();
+            it.rule
+                .default
+                .as_ref()
+                .is_some_and(|sql| sql.contains(['\'', '$']) && (holds_times || !is_one_text(sql)))
+        };
+        if may_read_a_time(new) {
+            if self.columns.iter().any(may_read_a_time) && self.origin != *origin {
+                return Err(Error::unsupported(
+                    "adding a second default whose text may be a date or a time",
+                )
+                .with_hint(
+                    "Give all columns at once, with CREATE OR REPLACE TABLE t (columns) AS query.",
+                ));
+            }
+            self.origin.clone_from(origin);
+        }
+        Ok(())
+    }
+
+    /// Any operation but `ADD COLUMN`, whose type has to be planned.
+    pub fn apply(&mut self, operation: &AlterTableOperation) -> Result<()> {
+        use AlterTableOperation::*;
+        match operation {
+            DropColumn { has_column_keyword: _, column_names, if_exists, drop_behavior } => {
+                if let Some(behavior) = drop_behavior
+                    && self.has_views
+                {
+                    return Err(Error::unsupported(format!("DROP COLUMN … {behavior} on a table with views"))
+                        .with_hint("Without that word the views stay, and only those that need the column fail."));
+                }
+                for name in column_names {
+                    if !if_exists || self.has_column(name) {
+                        self.drop_column(name)?;
+                    }
+                }
+            }
+            RenameColumn { old_column_name, new_column_name } => {
+                self.rename_column(old_column_name, folded(new_column_name))?
+            }
+            AlterColumn { column_name, op } => {
+                let (at, name) = (self.position(column_name)?, folded(column_name));
+                let rule = &mut self.columns[at].rule;
+                match op {
+                    AlterColumnOperation::SetNotNull => rule.required = true,
+                    AlterColumnOperation::DropNotNull
+                        if self
+                            .keys
+                            .iter()
+                            .any(|it| it.is_primary && it.columns.contains(&name)) =>
+                    {
+                        return Err(invalid(format!("column \"{name}\" is in a primary key")));
+                    }
+                    AlterColumnOperation::DropNotNull => rule.required = false,
+                    AlterColumnOperation::DropDefault => rule.default = None,
+                    _ => return Err(unsupported(operation)),
+                }
+            }
+            AddConstraint { constraint, not_valid: false } => self.add_constraint(constraint)?,
+            DropConstraint { if_exists, name, drop_behavior: _ } => {
+                self.drop_key(&folded(name), *if_exists)?
+            }
+            _ => return Err(unsupported(operation)),
+        }
+        Ok(())
+    }
+
+    fn drop_column(&mut self, name: &Ident) -> Result<()> {
+        let column = self.columns.remove(self.position(name)?).field.name().clone();
+        self.cluster_by.retain(|it| *it != column);
+        self.keys.retain(|key| !key.columns.contains(&column));
+        self.changes.push(DirectoryChange::FollowColumn {
+            table: self.name.clone(),
+            column,
+            to: None,
+        });
+        Ok(())
+    }
+
+    fn rename_column(&mut self, name: &Ident, to: String) -> Result<()> {
+        let (at, column) = (self.position(name)?, folded(name));
+        self.check_free(&to)?;
+        self.columns[at].field.set_name(&to);
+        let in_keys =
+            self.keys.iter_mut().flat_map(|key| &mut key.columns).chain(&mut self.cluster_by);
+        in_keys.filter(|it| **it == column).for_each(|it| it.clone_from(&to));
+        self.changes.push(DirectoryChange::FollowColumn {
+            table: self.name.clone(),
+            column,
+            to: Some(to),
+        });
+        Ok(())
+    }
+
+    fn add_constraint(&mut self, constraint: &TableConstraint) -> Result<()> {
+        let untyped = |it: &AlteredColumn| ColumnDef {
+            name: Ident::with_quote('"', it.field.name()),
+            data_type: ast::DataType::Unspecified,
+            options: vec![],
+        };
+        let table = CreateTableBuilder::new(Ident::new("altered").into())
+            .columns(self.columns.iter().map(untyped).collect());
+        let (keys, primary) =
+            super::constraints::of(&table.constraints(vec![constraint.clone()]).build())?;
+        primary.iter().for_each(|&at| self.columns[at].rule.required = true);
+        for key in keys {
+            let columns = key.iter().map(|&at| self.columns[at].field.name().clone()).collect_vec();
+            let name = if let TableConstraint::Unique(it) = constraint {
+                it.name.as_ref().map(folded)
+            } else {
+                None
+            };
+            let index = |name| DirectoryChange::CreateIndex {
+                name,
+                table: self.name.clone(),
+                columns: columns.clone(),
+                is_unique: true,
+            };
+            self.changes.extend(name.clone().map(index));
+            self.add_key(AlteredKey { columns, is_primary: key == primary, name })?;
+        }
+        Ok(())
+    }
+
+    fn add_key(&mut self, key: AlteredKey) -> Result<()> {
+        if key.is_primary && self.keys.iter().any(|it| it.is_primary) {
+            return Err(invalid(format!(
+                "multiple primary keys for table \"{}\" are not allowed",
+                self.name
+            )));
+        }
+        self.keys.push(key);
+        Ok(())
+    }
+
+    fn drop_key(&mut self, name: &str, if_exists: bool) -> Result<()> {
+        let own_name = |it: &AlteredKey| {
+            it.name.clone().unwrap_or_else(|| key_name(&self.name.name, &it.columns, it.is_primary))
+        };
+        let Some(at) = self.keys.iter().position(|it| own_name(it) == name) else {
+            let message =
+                format!("constraint \"{name}\" of relation \"{}\" does not exist", self.name);
+            return if if_exists {
+                Ok(())
+            } else {
+                Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
+            };
+        };
+        let index = self.keys.remove(at).name.map(|it| QualifiedName::new(&self.name.schema, &it));
+        self.changes.extend(index.map(DirectoryChange::DropIndex));
+        Ok(())
+    }
+
+    fn position(&self, name: &Ident) -> Result<usize> {
+        let name = folded(name);
+        self.columns.iter().position(|it| *it.field.name() == name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", self.name);
+            Error::new(SqlState::UNDEFINED_COLUMN, message)
+        })
+    }
+
+    fn check_free(&self, name: &str) -> Result<()> {
+        let message = || format!("column \"{name}\" of relation \"{}\" already exists", self.name);
+        let is_free = self.columns.iter().all(|it| it.field.name() != name);
+        is_free.then_some(()).ok_or_else(|| Error::new(SqlState::DUPLICATE_COLUMN, message()))
+    }
+
+    /// The query for the table's rows, with its new columns.
+    pub fn rows(&self) -> Result<Box<ast::Query>> {
+        if self.columns.is_empty() {
+            return Err(Error::unsupported("a table without columns"));
+        }
+        let values = self.columns.iter().map(|it| &it.value).join(", ");
+        query(&format!("SELECT {values} FROM {}", self.name.to_sql()))
+    }
+
+    pub fn finish(self) -> (TableDefinition, Layout, Vec<DirectoryChange>) {
+        let position = |name: &String| self.columns.iter().position(|it| it.field.name() == name);
+        let keys =
+            self.keys.iter().map(|key| key.columns.iter().filter_map(position).collect()).collect();
+        let clustering =
+            Clustering { columns: self.cluster_by.iter().filter_map(position).collect(), level: 1 };
+        let primary = self.keys.iter().position(|it| it.is_primary).map(|at| at as u32);
+        let (fields, rules, lengths, roundings): (Vec<_>, Vec<_>, _, _) = self
+            .columns
+            .into_iter()
+            .map(|it| (it.field, it.rule, it.length, it.rounding))
+            .multiunzip();
+        let conversions = Box::new(Conversions { roundings, zone: self.origin });
+        let layout = Layout {
+            copies: self.copies,
+            fields: Fields::numbered(fields.len()),
+            rules,
+            clustering,
+            constraints: Constraints { keys, lengths, conversions, primary },
+        };
+        (
+            TableDefinition::stored(self.name.to_string(), Arc::new(Schema::new(fields))),
+            layout,
+            self.changes,
+        )
+    }
+}
+
+/// What PostgreSQL calls a key that was given no name.
+pub fn key_name(table: &str, columns: &[String], is_primary: bool) -> String {
+    if is_primary { format!("{table}_pkey") } else { format!("{table}_{}_key", columns.join("_")) }
+}
+
+/// `value` gives [`AlteredColumn::value`], from a column's name and rule.
+fn take_apart(
+    table: &TableDefinition,
+    layout: &Layout,
+    value: impl Fn(&str, &ColumnRule) -> String,
+) -> (Vec<AlteredColumn>, Vec<AlteredKey>) {
+    let Constraints { keys, lengths, conversions, primary } = &layout.constraints;
+    let columns =
+        table.schema.fields().iter().zip(&layout.rules).enumerate().map(|(at, (field, rule))| {
+            AlteredColumn {
+                field: Field::clone(field),
+                rule: rule.clone(),
+                length: lengths.get(at).copied().flatten(),
+                rounding: conversions.roundings.get(at).copied().unwrap_or_default(),
+                value: value(field.name(), rule),
+            }
+        });
+    let keys = keys.iter().zip(0..).map(|(key, at)| {
+        let columns = key.iter().map(|&column| table.schema.field(column).name().clone()).collect();
+        AlteredKey { columns, is_primary: *primary == Some(at), name: None }
+    });
+    (columns.collect(), keys.collect())
+}
+
+fn invalid(message: String) -> Error {
+    Error::new(SqlState::INVALID_TABLE_DEFINITION, message)
+}
+
+pub(super) fn unsupported(operation: &AlterTableOperation) -> Error {
+    Error::unsupported(format!("ALTER TABLE … {operation}")).with_hint(
+        "ALTER TABLE can add, drop and rename columns, and add and drop keys and NOT NULL. In a statement \
+         of its own it can RENAME TO, SET SCHEMA, change the OWNER, or SET (row_count = …).",
+    )
+}

@@ -1,0 +1,96 @@
+//! All that a plan has learned of the catalog, so that it can be used again while that holds.
+//!
+//! A planning process knows only what it was sent and what it asked. If the same questions get the same
+//! answers, it would make the same plan. Asking them again also pins the tables and lists their files.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock, Weak};
+
+use bytes::Bytes;
+use pivotwell_catalog::{Directory, Table, Views};
+use pivotwell_protocol::{Error, Format};
+
+use super::super::{Question, Reply, Scans};
+use super::{Sent, TableServer, is_sent};
+
+#[derive(Default)]
+pub struct Dependencies {
+    /// Encoded. `None` stands for a question whose answer cannot be relied on.
+    questions: Vec<Option<Vec<u8>>>,
+    /// These are weak, so that plans which nobody runs again keep no old versions in memory.
+    views: Weak<Views>,
+    directory: Weak<Directory>,
+    tables: HashMap<String, Weak<Table>>,
+    answers: OnceLock<Vec<Bytes>>,
+}
+
+impl Dependencies {
+    pub fn note_question(&mut self, question: &Question) {
+        let encoded = match question {
+            Question::SystemSchemas => return,
+            Question::Pin(_)
+            | Question::Changes
+            | Question::Grow(_)
+            | Question::GrowUnlisted(_) => postcard::to_stdvec(question).ok(),
+            // The filters have this run's keys in them, so all files are asked for.
+            Question::Select(tables) => {
+                let unfiltered = tables.iter().map(|it| Scans {
+                    filters: it.filters.iter().map(|_| Vec::new()).collect(),
+                    ..*it
+                });
+                postcard::to_stdvec(&Question::Select(unfiltered.collect())).ok()
+            }
+            _ => None,
+        };
+        self.questions.push(encoded);
+    }
+
+    /// The plan is made. `sent` is what its process had by then.
+    pub fn note_end(&mut self, sent: &Sent, server: &TableServer) {
+        self.views = sent.views.as_ref().map(Arc::downgrade).unwrap_or_default();
+        self.directory = sent.directory.as_ref().map(Arc::downgrade).unwrap_or_default();
+        self.tables.clone_from(&sent.tables);
+        self.tables.retain(|name, _| server.pinned.iter().any(|it| it.name() == name));
+        // It pinned twice only if something changed meanwhile. And filters spare the listing of
+        // partitions, which is worth more than a plan.
+        let is_flat = |format: &Format| matches!(format, Format::Parquet { partitions } if partitions.is_empty());
+        if self.tables.len() != server.pinned.len()
+            || !server.pinned.iter().all(|it| is_flat(&it.table().definition.format))
+        {
+            self.questions.push(None);
+        }
+    }
+
+    /// Whether they still hold. If so, `server`, which must be new, can restore the plan.
+    pub async fn hold_for(&self, server: &mut TableServer) -> bool {
+        let answers = self.ask_again(server).await;
+        answers.is_some_and(|answers| *self.answers.get_or_init(|| answers.clone()) == answers)
+    }
+
+    async fn ask_again(&self, server: &mut TableServer) -> Option<Vec<Bytes>> {
+        let questions = self.questions.iter().map(|it| postcard::from_bytes(it.as_ref()?).ok());
+        let questions: Vec<Question> = questions.collect::<Option<_>>()?;
+        let (views, directory) = (self.views.upgrade(), self.directory.upgrade());
+        let then = Sent { views, directory, tables: self.tables.clone() };
+        let (mut sent, mut answers) = (then.clone(), Vec::new());
+        // Rights are checked before any table is touched.
+        server.changes(&mut sent).ok().filter(|_| sent.is_same_as(&then))?;
+        for question in questions {
+            let nobody = Arc::new(|_| Err(Error::internal("no process can evaluate a filter")));
+            match server.answer(question, &mut sent, nobody).await {
+                Reply::Answer { encoded: Ok(answer), times_grown: 0 } => answers.push(answer),
+                _ => return None,
+            }
+        }
+        sent.is_same_as(&then).then_some(answers)
+    }
+}
+
+impl Sent {
+    fn is_same_as(&self, other: &Self) -> bool {
+        let mut tables = self.tables.iter();
+        self.views.as_ref().is_some_and(|it| is_sent(&other.views, it))
+            && self.directory.as_ref().is_some_and(|it| is_sent(&other.directory, it))
+            && tables.all(|(name, own)| other.tables.get(name).is_some_and(|it| it.ptr_eq(own)))
+    }
+}

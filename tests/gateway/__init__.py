@@ -1,0 +1,1 @@
+"""PostgreSQL connections that outlive their coordinator."""

@@ -1,0 +1,2 @@
+{{ config(materialized='table', indexes=[{'columns': ['depot']}], grants={'select': ['public']}) }}
+SELECT depot, count(*) AS parcels, sum(kg) AS kg FROM {{ ref('sent') }} GROUP BY 1

@@ -1,0 +1,12 @@
+version: 2
+models:
+  - name: by_depot
+    description: One row for each depot.
+    columns:
+      - name: depot
+        description: The depot's name.
+        data_tests:
+          - unique
+          - not_null
+          - relationships:
+              arguments: { to: "ref('parcels')", field: depot }
