@@ -74,12 +74,7 @@ fn a_breach_that_a_library_catches_is_still_known() {
 }
 
 #[test]
-<<<<<<< main
 fn n53_a_refusal_that_a_library_turns_into_an_error_is_still_known() {
-||||||| base
-=======
-fn a_refusal_that_a_library_turns_into_an_error_is_still_known() {
->>>>>>> growth
     let sandbox = Sandbox::new(Some(MIB));
     let reserve = || black_box(&mut Vec::<u8>::new()).try_reserve_exact(2 * MIB).is_err();
     assert_eq!(sandbox.enter(reserve), Ok(true));

@@ -45,7 +45,14 @@ impl Error {
         Self::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
     }
 
-<<<<<<< main
+    pub fn crashed() -> Self {
+        Self::new(SqlState::INTERNAL_ERROR, "the coordinator crashed")
+            .with_detail(
+                "This statement may have been the cause, so it is not run again by itself.",
+            )
+            .with_hint("This is a bug in Pivotwell. Please report it with the coordinator's log.")
+    }
+
     /// Whether what has failed may have taken effect all the same.
     pub fn is_in_doubt(&self) -> bool {
         self.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN
@@ -67,15 +74,6 @@ impl Error {
         Self::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
             .with_detail(format!("The cause: {self}."))
             .with_hint("Look for the changes before you make them again.")
-||||||| base
-=======
-    pub fn crashed() -> Self {
-        Self::new(SqlState::INTERNAL_ERROR, "the coordinator crashed")
-            .with_detail(
-                "This statement may have been the cause, so it is not run again by itself.",
-            )
-            .with_hint("This is a bug in Pivotwell. Please report it with the coordinator's log.")
->>>>>>> growth
     }
 
     /// Whether the catalog's database could not be reached, so that trying again may help.
@@ -180,12 +178,8 @@ impl SqlState {
     pub const SYNTAX_OR_ACCESS_RULE: Self = Self(*b"42000");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
     pub const SYNTAX_ERROR: Self = Self(*b"42601");
-<<<<<<< main
-    pub const NAME_TOO_LONG: Self = Self(*b"42622");
-||||||| base
-=======
     pub const INVALID_NAME: Self = Self(*b"42602");
->>>>>>> growth
+    pub const NAME_TOO_LONG: Self = Self(*b"42622");
     pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
     pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
     pub const UNDEFINED_COLUMN: Self = Self(*b"42703");

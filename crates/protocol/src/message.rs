@@ -66,13 +66,9 @@ pub enum Order {
         recoverable: bool,
         payer: crate::Payer,
         owners: crate::Owners,
-<<<<<<< main
         /// The least memory that any worker has. What this one writes, that one may have to read.
         smallest_budget: Bytes,
-||||||| base
-=======
         route: crate::Route,
->>>>>>> growth
     },
     /// Replaces any earlier manifest of the same exchange, for the tasks that come after it. A
     /// broadcast of the exchange is read along the `route`.
@@ -413,15 +409,12 @@ pub enum Failure {
     /// attempts may be named too.
     #[error(transparent)]
     Fatal(Error),
-<<<<<<< main
     /// Its query has most of this worker's disk, and needs more. Another worker may have the room.
     #[error(transparent)]
     Outgrown(Error),
     /// The same, but it is the file system that is full, which may be the doing of something else.
     #[error(transparent)]
     NoSpace(Error),
-||||||| base
-=======
     /// A join in place has met a key for which its task names no [files](crate::BuildFiles). They were
     /// too many to name, or the bounds in a footer were false.
     #[error("the keys of one slice of {join} are too scattered to be joined in place")]
@@ -429,5 +422,4 @@ pub enum Failure {
     /// A [lookup](crate::Lookup) has found the keys that lead into a table of many files. Nothing is at fault.
     #[error("a lookup lacks the files of its keys")]
     NeedsFiles(crate::WantedKeys),
->>>>>>> growth
 }

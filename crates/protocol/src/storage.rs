@@ -256,16 +256,8 @@ pub enum FileRequest {
     /// commit is remembered.
     Remember { commit: CommitId, replica_set: Vec<String> },
     /// If `fence`, no [`Self::Remove`] that rests on an earlier inventory is obeyed from now on.
-<<<<<<< main
-    Inventory { fence: bool },
-    /// `set_aside` are moved to a folder in which only a person deletes.
-||||||| base
-    Inventory { fence: bool },
-    /// `set_aside` are moved to a folder that only a person empties.
-=======
     Inventory { fence: bool, scope: InventoryScope },
-    /// `set_aside` are moved to a folder that only a person empties.
->>>>>>> growth
+    /// `set_aside` are moved to a folder in which only a person deletes.
     Remove { inventory: u64, delete: Vec<FileId>, set_aside: Vec<FileId> },
     /// Answered with the disk's [`ReplicaStatus`].
     DescribeReplica,
@@ -406,18 +398,14 @@ pub struct Inventory {
     pub room: Bytes,
     /// Those within the scope that was asked for.
     pub copies: Vec<(FileId, Bytes, Health)>,
-<<<<<<< main
-    /// Those of which it has no copy.
+    /// The files in its folder of those set aside, of which it has no copy. Whatever the scope.
     pub set_aside: BTreeSet<FileId>,
-||||||| base
-=======
     /// The files within the scope of which it has no copy.
     pub absent: Vec<FileId>,
     /// How often a copy has changed in this run of its worker.
     pub changes: u64,
     /// The wrapping sum of the [`copy_digest`] of all its copies.
     pub digest: u64,
->>>>>>> growth
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

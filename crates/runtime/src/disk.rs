@@ -1,15 +1,9 @@
 //! A worker's budget for its disk, which stored files, exchange files and spill files share.
 //!
 //! Bytes are claimed before they are written. The last part of the budget is kept from the user
-<<<<<<< main
-//! who has most: that user's largest queries fail, and the others go on in the room that is left.
-//! The same holds when the file system fills before the budget does, and stays full.
-||||||| base
-//! who has most: that user's largest queries fail, and the others go on in the room that is left.
-=======
 //! who has most: that user's largest queries are refused, and the others go on in the room that is left.
 //! Their coordinator decides whether the refused ones wait, move or fail.
->>>>>>> growth
+//! The same holds when the file system fills before the budget does, and stays full.
 //! Stored files leave a part of the budget to queries, so that a full disk can still be read.
 //! No byte of a spill file is used before it has been verified.
 

@@ -7,22 +7,14 @@ pub mod exec;
 pub mod failure;
 pub mod gather;
 pub mod hash;
-<<<<<<< main
-pub mod holdings;
-||||||| base
-=======
 pub mod hash_sample;
->>>>>>> growth
+pub mod holdings;
 pub mod hot_keys;
 pub mod lanes;
 pub mod meter;
-<<<<<<< main
+pub mod narrow;
 pub mod nul_bytes;
 pub mod nulls;
-||||||| base
-=======
-pub mod narrow;
->>>>>>> growth
 pub mod numerics;
 pub mod pace;
 pub mod prefetch;

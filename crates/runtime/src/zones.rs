@@ -1,17 +1,9 @@
 //! Makes the [`Span`]s by which the planner leaves row groups out of a scan: of footers, of
 //! constants and of arrays. Only types whose order is the same in SQL and in Parquet have them.
 
-<<<<<<< main
-use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::{DataType, Field, Schema};
-||||||| base
-use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::{DataType, Schema};
-=======
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type, Schema};
->>>>>>> growth
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
