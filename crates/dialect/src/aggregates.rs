@@ -138,17 +138,7 @@ pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
     DEFINITIONS.iter().copied().map(define).chain(percentile::all()).chain([
         ARRAY_AGG.clone(),
         DISTINCT_ITEMS.clone(),
-<<<<<<< main
         IN_ORDER.clone(),
-||||||| base
-    DEFINITIONS
-        .iter()
-        .copied()
-        .map(define)
-        .chain(percentile::all())
-        .chain([DISTINCT_ITEMS.clone(), PICK.clone()])
-=======
->>>>>>> growth
         PICK.clone(),
     ])
 }

@@ -10,12 +10,8 @@
 //! - No table between an outer reference and its own has a column of the same qualified name, so later
 //!   passes can find its column by that name.
 
-<<<<<<< main
-mod catalog;
-||||||| base
-=======
 mod as_of;
->>>>>>> growth
+mod catalog;
 mod draws;
 mod expr;
 mod from;

@@ -10,12 +10,7 @@ use datafusion::functions_nested::expr_fn::{array_compact, array_to_string, card
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit, when};
 
-<<<<<<< main
 use crate::aggregates::{ARRAY_AGG, IN_ORDER};
-||||||| base
-=======
-use crate::aggregates::ARRAY_AGG;
->>>>>>> growth
 use crate::algebra::{columns, map_inputs, named, project};
 use crate::functions::{SORT_LIST, directions};
 use crate::typing::has_order;
@@ -86,7 +81,6 @@ fn split(
             (!call.params.distinct).then(|| [Expr::AggregateFunction(call), list.clone(), list])
         );
     }
-<<<<<<< main
     let sorted = SORT_LIST.call(vec![list.clone(), directions]);
     let result = match separator {
         Some(separator) => {
@@ -97,11 +91,4 @@ fn split(
     };
     (call.func, call.params.args) = (ARRAY_AGG.clone(), vec![value.clone()]);
     Ok(Some([Expr::AggregateFunction(call), sorted, result]))
-||||||| base
-    (call.func, call.params.args) = (array_agg_udaf(), vec![item]);
-    Ok(Some((Expr::AggregateFunction(call), sorted)))
-=======
-    (call.func, call.params.args) = (ARRAY_AGG.clone(), vec![item]);
-    Ok(Some((Expr::AggregateFunction(call), sorted)))
->>>>>>> growth
 }

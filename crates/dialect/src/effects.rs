@@ -51,17 +51,7 @@ const TIE_BLIND_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", 
 const HARMLESS_FUNCTIONS: &[&str] = &[
     "__at_least_zero",
     "__fields_with_spaces",
-<<<<<<< main
-||||||| base
-    "__first_present",
-    "__float_bits",
-    "__of_float_bits",
-=======
     "__first_match_by",
-    "__first_present",
-    "__float_bits",
-    "__of_float_bits",
->>>>>>> growth
     "__range_key",
     "__row_id",
     "__trim_items",

@@ -67,16 +67,10 @@ pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
 pub use self::float_bits::{float_bits, of_float_bits};
-<<<<<<< main
-pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, PATH as JSON_PATH, TO_JSON};
-||||||| base
-pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
-=======
 pub use self::json::build::JSON_OF;
 pub use self::json::edit::JSON_WITHOUT;
 pub use self::json::search::JSON_CONTAINS;
-pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
->>>>>>> growth
+pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, PATH as JSON_PATH, TO_JSON};
 pub use self::kinds::{
     ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, DIMENSIONS, ITEMS, ITEMS_OF_KIND, TYPED,
     as_typed, cast_of_text, cut_to, has_dimensions, is_list_of_lists, with_dimensions, with_type,
@@ -128,21 +122,10 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(kinds::ALL)
         .chain(regex::ALL)
         .chain(strings::ALL)
-<<<<<<< main
         .chain(vectors::ALL)
-||||||| base
-        .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
-=======
->>>>>>> growth
         .chain([&COALESCE, &UNTYPED, &OF_ARRAY, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
-<<<<<<< main
-    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &PART_BOUNDS, &ROW_ID]);
-||||||| base
-    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES]);
-=======
-    let all = all.chain([&OVERLAPS, &RANGE_KEY, &NUMERIC_SERIES]);
->>>>>>> growth
+    let all = all.chain([&OVERLAPS, &RANGE_KEY, &NUMERIC_SERIES, &PART_BOUNDS, &ROW_ID]);
     let all = all.chain([&crate::aggregates::SPREAD, &crate::aggregates::ZERO_LIKE]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())

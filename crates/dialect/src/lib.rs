@@ -59,18 +59,12 @@ pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::first_match::{first_match_order, rank_matches};
 pub use functions::{
-<<<<<<< main
-    Attempt, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json, NAMED_CAST,
-||||||| base
-    Attempt, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json, PROVISIONAL,
-    PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to, float_text,
-=======
     Attempt, CHECK_CHANGE, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json,
->>>>>>> growth
-    PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to, float_text,
-    has_dimensions, holds_plain_numeric, is_internal, is_number, is_plain_numeric, is_round_number,
-    is_row, moved_range_keys, operator_of, padded_width, plain_numeric, print, provisional_type,
-    quote_name, read_bytea, type_as_written, with_dimensions, with_type, written_cast,
+    NAMED_CAST, PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to,
+    float_text, has_dimensions, holds_plain_numeric, is_internal, is_number, is_plain_numeric,
+    is_round_number, is_row, moved_range_keys, operator_of, padded_width, plain_numeric, print,
+    provisional_type, quote_name, read_bytea, type_as_written, with_dimensions, with_type,
+    written_cast,
 };
 pub use limits::check_length;
 pub use local_time::{
@@ -79,27 +73,16 @@ pub use local_time::{
 };
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::{optimize, optimize_for_client, parameter_types};
-<<<<<<< main
-pub use parse::{UNSTATED_FORMAT, parse, tokenize, tokens_until_error};
-||||||| base
-pub use parse::{parse, tokenize, tokens_until_error};
-=======
-pub use parse::{DO_NOTHING, change_after_with, parse, tokenize, tokens_until_error};
->>>>>>> growth
+pub use parse::{
+    DO_NOTHING, UNSTATED_FORMAT, change_after_with, parse, tokenize, tokens_until_error,
+};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, is_scalar, rounded_time, session_state};
 pub use sql_type::{BaseType, Modifier, SqlType};
 pub use syntax::{
-<<<<<<< main
-    MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, is_row_function, macro_names,
-||||||| base
-    MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, macro_names, name_with_queries_in,
-    typed_as, without_dimensions, yields_rows,
-=======
-    MOST_DIMENSIONS, beyond_decimals, builds_json, call, inner_arrays, macro_names,
->>>>>>> growth
-    name_with_queries_in, typed_as, without_dimensions, yields_rows,
+    MOST_DIMENSIONS, beyond_decimals, builds_json, call, inner_arrays, is_row_function,
+    macro_names, name_with_queries_in, typed_as, without_dimensions, yields_rows,
 };
 pub use typing::{
     ParameterTypes, declared_types, field_has_spellings, have_modifiers, input_schema,
@@ -107,15 +90,8 @@ pub use typing::{
 };
 pub use unread::without_unread_lists;
 pub use views::{
-<<<<<<< main
-    Definition, Relations, SealedViews, StoredView, UsedViews, keep_names_and_types,
-    nest_after_natural_joins, relations_of_view, table_name, with_names_lowered,
-||||||| base
-    Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
-    with_names_lowered,
-=======
     Found, Meaning, ReadColumn, Relations, SealedViews, StoredView, UsedRelations,
-    relations_of_view, table_name, with_names_lowered, written_relations,
->>>>>>> growth
+    keep_names_and_types, nest_after_natural_joins, relations_of_view, table_name,
+    with_names_lowered, written_relations,
 };
 pub use with::{apart_from, compute_once, computed_once};

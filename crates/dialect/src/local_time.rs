@@ -206,25 +206,15 @@ impl LocalTime {
         cast_time(&datafusion::arrow::array::new_empty_array(&from), to, &self.zone, false)?;
         let function = if is_attempt { &TRY_CAST_TIME } else { &CAST_TIME };
         let zone = ScalarValue::Utf8View(Some(self.zone.name().into()));
-<<<<<<< main
-        Ok(Some(function.call(vec![
+        let mut args = vec![
             std::mem::take(value),
             lit(ScalarValue::new_default(to)?),
             lit(zone),
             // Constants are equal whatever zones their types name, and equal calls are computed once.
             lit(to.to_string()),
-        ])))
-||||||| base
-        Ok(Some(function.call(vec![
-            std::mem::take(value),
-            lit(ScalarValue::new_default(to)?),
-            lit(zone),
-        ])))
-=======
-        let mut args = vec![std::mem::take(value), lit(ScalarValue::new_default(to)?), lit(zone)];
+        ];
         args.extend((self.zone.day_first && innermost(&from).is_string()).then(|| lit("DMY")));
         Ok(Some(function.call(args)))
->>>>>>> growth
     }
 
     /// Statistics can be read through Arrow's casts, so those of columns are kept where they are right.

@@ -2,14 +2,10 @@
 
 mod as_of;
 mod constants;
-<<<<<<< main
 mod file_format;
 mod joins;
-mod precedence;
-||||||| base
-=======
 mod merge;
->>>>>>> growth
+mod precedence;
 mod steps;
 mod tokens;
 
@@ -23,13 +19,9 @@ use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::VisitMut;
 
-<<<<<<< main
 pub use self::file_format::UNSTATED_FORMAT;
-pub use self::precedence::ESCAPE;
-||||||| base
-=======
 pub use self::merge::DO_NOTHING;
->>>>>>> growth
+pub use self::precedence::ESCAPE;
 use self::steps::Counted;
 use self::tokens::{COLLATED, MATERIALIZED, UNLISTED, respell};
 pub use self::tokens::{tokenize, tokens_until_error};
@@ -55,24 +47,13 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-<<<<<<< main
-    let mut tokens = joins::bracket_nested(respell(constants::join_constants(tokens)?)?);
-||||||| base
-    let mut tokens = respell(constants::join_constants(tokens)?)?;
-=======
-    let mut tokens = respell(constants::join_constants(merge::desugar(tokens)?)?)?;
->>>>>>> growth
+    let tokens = constants::join_constants(merge::desugar(tokens)?)?;
+    let mut tokens = joins::bracket_nested(respell(tokens)?);
     crate::sampling::respell_seeds(&mut tokens);
     let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;
-<<<<<<< main
     file_format::mark_unstated(&mut tokens);
-    let dialect = Counted::new(tokens.len());
-||||||| base
-    let dialect = Counted::new(tokens.len());
-=======
     let dialect = Counted::for_tokens(&tokens);
->>>>>>> growth
     let parser = DFParserBuilder::new(tokens).with_dialect(&dialect);
     let parsed = parser
         .with_recursion_limit(DEEPEST_NESTING)

@@ -29,16 +29,10 @@ pub use self::borrowed::AGGREGATES as BORROWED_AGGREGATES;
 pub use self::exprs::{beyond_decimals, binary, call, typed_as};
 pub use self::hooks::Hooks;
 pub use self::hooks::precision_and_scale;
-<<<<<<< main
+pub use self::json::{ROW_OR_VALUE, builds_json};
 pub use self::macros::{
     MOST_DIMENSIONS, inner_arrays, macro_names, yields_rows as is_row_function,
 };
-||||||| base
-pub use self::macros::{MOST_DIMENSIONS, inner_arrays, macro_names};
-=======
-pub use self::json::{ROW_OR_VALUE, builds_json};
-pub use self::macros::{MOST_DIMENSIONS, inner_arrays, macro_names};
->>>>>>> growth
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};
 pub use self::with_names::{

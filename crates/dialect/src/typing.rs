@@ -63,15 +63,8 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-<<<<<<< main
     DIMENSIONS, FROM_ZERO, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED,
     UNTYPED, failure,
-||||||| base
-    DIMENSIONS, NAMED_CAST, Number, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED, failure,
-=======
-    DIMENSIONS, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED,
-    failure,
->>>>>>> growth
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -404,14 +397,7 @@ impl<'a> Typing<'a> {
         if let Some(parameters) = &mut self.parameters {
             expr = parameters.look_into(expr, schema);
         }
-<<<<<<< main
         let typed = self.part(expr, schema, false).unwrap_or(lit(ScalarValue::Null));
-||||||| base
-        let typed = self.part(expr, schema).unwrap_or(lit(ScalarValue::Null));
-        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed));
-=======
-        let typed = self.part(expr, schema).unwrap_or(lit(ScalarValue::Null));
->>>>>>> growth
         self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed, schema));
         typed
     }

@@ -9,12 +9,8 @@
 //! [`resolve`] finds the tables and views in the syntax tree, and [`sealed`] plans the views.
 
 mod columns;
-<<<<<<< main
 mod earlier;
-||||||| base
-=======
 mod resolve;
->>>>>>> growth
 mod sealed;
 
 use std::collections::{BTreeMap, HashSet};
@@ -28,13 +24,9 @@ use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::{VisitMut, visit_relations};
 
-<<<<<<< main
-pub use self::earlier::{keep_names_and_types, nest_after_natural_joins};
-||||||| base
-=======
 pub(crate) use self::columns::check_granted;
+pub use self::earlier::{keep_names_and_types, nest_after_natural_joins};
 pub use self::resolve::{Found, Meaning, Relations, UsedRelations};
->>>>>>> growth
 pub use self::sealed::{SealedViews, plan_behind};
 use crate::names::folded;
 use crate::parse::parse_unlocated;
@@ -47,137 +39,18 @@ const STAND_INS: &str = "__views";
 pub struct StoredView {
     pub query: String,
     pub columns: SchemaRef,
-<<<<<<< main
-    /// The columns that each relation in the query had when the view was made, each with its type.
-    /// That is `Null` if it had none yet.
-    pub reads: BTreeMap<String, Vec<(String, String)>>,
-||||||| base
-    /// The columns that each relation in the query had when the view was made.
-    pub reads: BTreeMap<String, Vec<String>>,
-=======
     /// The columns that each relation in the query had when the view was made, by its full name now.
     pub reads: BTreeMap<String, Vec<ReadColumn>>,
->>>>>>> growth
 }
 
-<<<<<<< main
-/// What a name in `FROM` means, given its schema if one is written.
-pub trait Relations {
-    fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition>;
-    /// False in doubt, and so for a name that means nothing.
-    fn is_readable(&self, schema: Option<&str>, name: &str) -> bool;
-}
-
-/// The views that a query reads, at any depth. Each comes after those that it reads.
-#[derive(Default, PartialEq)]
-pub struct UsedViews(Vec<Use>);
-
-#[derive(PartialEq)]
-struct Use {
-    name: String,
-    /// Its name among the [`STAND_INS`].
-    stand_in: String,
-    view: StoredView,
-    query: Box<Query>,
-    /// It names something that the reader may not read.
-    hides: bool,
-    /// It or a view around it hides.
-    is_hidden: bool,
-}
-
-impl UsedViews {
-    /// Puts a stand-in in the place of each view in `query`.
-    pub fn of(query: &mut Query, relations: &dyn Relations) -> Result<Self> {
-        let search = visit_relations(query, |name| match table_name(name) {
-            Some((schema, _)) if schema.as_deref() == Some(STAND_INS) => {
-                let message = format!("relation \"{name}\" does not exist");
-                ControlFlow::Break(Error::new(SqlState::UNDEFINED_TABLE, message))
-            }
-            _ => ControlFlow::Continue(()),
-        });
-        search.break_value().map_or(Ok(()), Err)?;
-        let search = visit_relations(query, |name| match definition(name, relations) {
-            Some(_) => ControlFlow::Break(()),
-            None => ControlFlow::Continue(()),
-        });
-        if search.is_continue() {
-            return Ok(Self::default());
-        }
-        let mut finder = Finder::new(relations);
-        name_with_queries_within(query, 0)?;
-        finder.replace_views(query)?;
-        Ok(Self(finder.uses))
-    }
-
-    pub fn names(&self) -> Vec<String> {
-        self.0.iter().map(|it| it.name.clone()).collect()
-    }
-
-    /// Their queries, each with whether it is hidden from the reader.
-    pub fn queries(&mut self) -> impl Iterator<Item = (&mut Box<Query>, bool)> {
-        self.0.iter_mut().map(|it| (&mut it.query, it.is_hidden))
-    }
-||||||| base
-/// What a name in `FROM` means, given its schema if one is written.
-pub trait Relations {
-    fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition>;
-    /// False in doubt, and so for a name that means nothing.
-    fn is_readable(&self, schema: Option<&str>, name: &str) -> bool;
-}
-
-/// The views that a query reads, at any depth. Each comes after those that it reads.
-#[derive(Default, PartialEq)]
-pub struct UsedViews(Vec<Use>);
-
-#[derive(PartialEq)]
-struct Use {
-    name: String,
-    /// Its name among the [`STAND_INS`].
-    stand_in: String,
-    view: StoredView,
-    query: Box<Query>,
-    /// It names something that the reader may not read.
-    hides: bool,
-    /// It or a view around it hides.
-    is_hidden: bool,
-}
-
-impl UsedViews {
-    /// Puts a stand-in in the place of each view in `query`.
-    pub fn of(query: &mut Query, relations: &dyn Relations) -> Result<Self> {
-        let search = visit_relations(query, |name| match table_name(name) {
-            Some((schema, _)) if schema.as_deref() == Some(STAND_INS) => {
-                let message = format!("relation \"{name}\" does not exist");
-                ControlFlow::Break(Error::new(SqlState::UNDEFINED_TABLE, message))
-            }
-            _ => ControlFlow::Continue(()),
-        });
-        search.break_value().map_or(Ok(()), Err)?;
-        let search = visit_relations(query, |name| match definition(name, relations) {
-            Some(_) => ControlFlow::Break(()),
-            None => ControlFlow::Continue(()),
-        });
-        if search.is_continue() {
-            return Ok(Self::default());
-        }
-        let mut finder = Finder::new(relations);
-        name_with_queries_within(query, 0)?;
-        finder.replace_views(query)?;
-        Ok(Self(finder.uses))
-    }
-
-    /// Their queries, each with whether it is hidden from the reader.
-    pub fn queries(&mut self) -> impl Iterator<Item = (&mut Box<Query>, bool)> {
-        self.0.iter_mut().map(|it| (&mut it.query, it.is_hidden))
-    }
-=======
 #[derive(Clone, Debug, PartialEq)]
 pub struct ReadColumn {
     /// Its name when the view was made.
     pub then: String,
     /// `None` if it has been dropped.
     pub now: Option<String>,
->>>>>>> growth
+    /// The text of its Arrow type when the view was made. That is `Null` if it had none yet.
+    pub type_then: String,
 }
 
 /// The schema, if one is written, and the name of a table of this database.

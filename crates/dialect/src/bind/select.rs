@@ -24,12 +24,8 @@ use super::{Binder, syntax_error};
 use crate::algebra::filter;
 use crate::functions::{Json, NAMED_CAST, failure};
 use crate::names::{folded, of_item};
-<<<<<<< main
 use crate::parse::unbracketed;
-||||||| base
-=======
 use crate::views::check_granted;
->>>>>>> growth
 
 /// All of a `SELECT` that comes after `FROM`.
 pub struct Clauses {

@@ -68,12 +68,7 @@ fn read(sql: &str) -> (Vec<TokenWithSpan>, Result<()>) {
 
 pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let (mut kept, mut in_query) = (Vec::with_capacity(tokens.len()), false);
-<<<<<<< main
-    for mut token in without_own_schema(tokens) {
-||||||| base
-    for mut token in tokens {
-=======
-    let mut tokens = tokens.into_iter().peekable();
+    let mut tokens = without_own_schema(tokens).into_iter().peekable();
     while let Some(mut token) = tokens.next() {
         // Flight SQL's parameter marks have been numbered by now, so this one is an operator of `jsonb`.
         if let Token::Placeholder(mark) = &mut token.token
@@ -86,7 +81,6 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 Some(_) => Token::QuestionAnd,
             };
         }
->>>>>>> growth
         match &mut token.token {
             Token::SemiColon => in_query = false,
             Token::Word(word) if word.keyword == Keyword::SELECT => in_query = true,
@@ -95,47 +89,10 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             }
             _ => {}
         }
-<<<<<<< main
-||||||| base
-        if let Token::Arrow
-        | Token::LongArrow
-        | Token::HashArrow
-        | Token::HashLongArrow
-        | Token::CaretAt = token.token
-        {
-            // The parser would bind these more loosely than a comparison, and they bind as `||` does.
-            let name = Token::make_word(&token.token.to_string(), None);
-            let parts = [Token::StringConcat, name, Token::StringConcat];
-            kept.extend(parts.map(|part| TokenWithSpan::new(part, token.span)));
-            continue;
-        }
-=======
-        if let Token::Arrow
-        | Token::LongArrow
-        | Token::HashArrow
-        | Token::HashLongArrow
-        | Token::Question
-        | Token::QuestionPipe
-        | Token::QuestionAnd
-        | Token::CaretAt = token.token
-        {
-            // The parser would bind these more loosely than a comparison, and they bind as `||` does.
-            let name = Token::make_word(&token.token.to_string(), None);
-            let parts = [Token::StringConcat, name, Token::StringConcat];
-            kept.extend(parts.map(|part| TokenWithSpan::new(part, token.span)));
-            continue;
-        }
->>>>>>> growth
         kept.push(token);
         respell_end(&mut kept, in_query)?;
     }
-<<<<<<< main
-    Ok(bracket_keys(mark_unlisted(mark_materialized(kept))))
-||||||| base
-    Ok(mark_unlisted(mark_materialized(kept)))
-=======
-    Ok(mark_unlisted(mark_materialized(super::as_of::add_match_conditions(kept))))
->>>>>>> growth
+    Ok(bracket_keys(mark_unlisted(mark_materialized(super::as_of::add_match_conditions(kept)))))
 }
 
 pub fn keyword_of(token: &Token) -> Keyword {
@@ -310,28 +267,9 @@ fn is_foreign(keyword: Keyword) -> bool {
         || matches!(keyword, SAMPLE | SETTINGS | SORT | START | TOP | VIEW)
 }
 
-<<<<<<< main
-/// A hint is dropped, `ISNULL` is no alias, a frame's offset is a constant, and an empty list is an empty subquery.
+/// A hint is dropped, `ISNULL` is no alias, a frame's offset is a constant, a column's `int ARRAY` is `int[]`,
+/// and an empty list is an empty subquery.
 fn respell_end(tokens: &mut Vec<TokenWithSpan>, in_query: bool) -> Result<()> {
-||||||| base
-/// What `pg_catalog` has is found without naming it, a hint is dropped, `ISNULL` is no alias, a frame's offset is a
-/// constant, and an empty list is an empty subquery.
-fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
-    let is = |token: &Token, text: &str| match token {
-        Token::Word(word) if word.quote_style.is_some() => word.value == text,
-        Token::Word(word) => word.value.eq_ignore_ascii_case(text),
-        _ => false,
-    };
-=======
-/// What `pg_catalog` has is found without naming it, a hint is dropped, `ISNULL` is no alias, a frame's offset is a
-/// constant, a column's `int ARRAY` is `int[]`, and an empty list is an empty subquery.
-fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
-    let is = |token: &Token, text: &str| match token {
-        Token::Word(word) if word.quote_style.is_some() => word.value == text,
-        Token::Word(word) => word.value.eq_ignore_ascii_case(text),
-        _ => false,
-    };
->>>>>>> growth
     let count = tokens.len();
     let back = |by: usize| count.checked_sub(by).map_or(&Token::EOF, |at| &tokens[at].token);
     match [back(4), back(3), back(2), back(1)] {
@@ -386,15 +324,13 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             tokens[count - 2].token =
                 Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
         }
-<<<<<<< main
         // This is an alias, which the parser would take for a part of one of MySQL's types.
         [_, Token::DoubleColon, Token::Word(_), Token::Word(name)]
             if name.keyword == Keyword::SIGNED =>
         {
             tokens[count - 1].token =
                 Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
-||||||| base
-=======
+        }
         // Snowflake's names for types.
         [.., Token::DoubleColon, name] if is(name, "timestamp_ntz") => {
             tokens[count - 1].token = Token::make_keyword("TIMESTAMP");
@@ -403,7 +339,6 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             if is(name, "number") && (*cast == Token::DoubleColon || is(cast, "as")) =>
         {
             tokens[count - 3].token = Token::make_keyword("NUMERIC");
->>>>>>> growth
         }
         // After a dot every word is a name, as in `q.user`.
         [.., Token::Period, Token::Word(name)] => {

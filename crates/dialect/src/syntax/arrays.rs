@@ -10,16 +10,8 @@ use pivotwell_protocol::{Error, SqlState};
 
 use super::exprs::call;
 use crate::functions::{
-<<<<<<< main
-    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_JOINED, JSON_PATH, Json, SLICE, TEXT, UNTYPED,
-    failure, is_printed, item_type,
-||||||| base
-    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_JOINED, Json, SLICE, TEXT, UNTYPED, is_printed,
-    item_type,
-=======
-    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_CONTAINS, JSON_JOINED, JSON_WITHOUT, Json,
-    OVERLAPS, SLICE, TEXT, UNTYPED, is_printed, item_type,
->>>>>>> growth
+    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_CONTAINS, JSON_JOINED, JSON_PATH, JSON_WITHOUT,
+    Json, OVERLAPS, SLICE, TEXT, UNTYPED, failure, is_printed, item_type,
 };
 use crate::parse::take;
 

@@ -72,25 +72,13 @@ pub fn macro_names() -> impl Iterator<Item = &'static str> {
 
 pub fn expand(expr: &mut Expr) -> Result<()> {
     let expanded = match expr {
-<<<<<<< main
-        Expr::Function(function) => function_call(function)?,
-        Expr::BinaryOp { left, op, right } => operator_call(left, op, right)?,
-||||||| base
-        Expr::Function(function) => function_call(function)?,
-        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-            json_operator(left, right)?
-        }
-=======
         Expr::Function(function) => {
             let Some(expanded) = function_call(function)? else { return Ok(()) };
             *expr = expanded;
             return if is_expanded_again(expr) { expand(expr) } else { Ok(()) };
         }
         Expr::Like { .. } | Expr::ILike { .. } => each_pattern(expr)?,
-        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-            json_operator(left, right)?
-        }
->>>>>>> growth
+        Expr::BinaryOp { left, op, right } => operator_call(left, op, right)?,
         Expr::Substring {
             expr,
             substring_from: Some(pattern),
@@ -113,7 +101,6 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             None
         }
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
-<<<<<<< main
             while let Expr::Nested(inner) = &mut **right
                 && matches!(
                     **inner,
@@ -122,11 +109,6 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             {
                 **right = take(inner);
             }
-||||||| base
-            if let Expr::Array(written) = &mut **right {
-                mark_texts(&mut written.elem);
-=======
->>>>>>> growth
             if quoted(right).is_some() {
                 read_array(right)?;
                 leave_items_open(right);
@@ -334,49 +316,23 @@ fn each_fraction(function: &Function, is_continuous: bool) -> Result<Option<Expr
     fill(&format!("CASE WHEN {test} THEN $2 END"), &parts).map(Some)
 }
 
-<<<<<<< main
 /// The operators of JSON, and `^@`.
 fn operator_call(left: &mut Expr, op: &BinaryOperator, right: &mut Expr) -> Result<Option<Expr>> {
     use BinaryOperator::{Arrow, HashArrow, HashLongArrow, LongArrow, PGStartsWith};
+    use BinaryOperator::{Question, QuestionAnd, QuestionPipe};
     let function = match op {
         PGStartsWith => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
-        Arrow | LongArrow => "json_member",
-        HashArrow | HashLongArrow => read_array(right).map(|()| "json_path")?,
-||||||| base
-/// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
-fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
-    let Expr::BinaryOp { left, right: name, .. } = left else { return Ok(None) };
-    let Expr::Identifier(Ident { value: op, quote_style: None, .. }) = name.as_ref() else {
-        return Ok(None);
-    };
-    let function = match op.as_str() {
-        "^@" => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
-        "->" | "->>" => "json_member",
-        "#>" | "#>>" => read_array(right).map(|()| "json_path")?,
-=======
-/// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
-fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
-    let Expr::BinaryOp { left, right: name, .. } = left else { return Ok(None) };
-    let Expr::Identifier(Ident { value: op, quote_style: None, .. }) = name.as_ref() else {
-        return Ok(None);
-    };
-    let function = match op.as_str() {
-        "^@" => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
-        "?" => {
-            return fill(
-                "__json_has_any($1, ARRAY[CAST($2 AS text)]) OR $2 <> $2",
-                &[take(left), take(right)],
-            )
-            .map(Some);
+        Question => {
+            let test = "__json_has_any($1, ARRAY[CAST($2 AS text)]) OR $2 <> $2";
+            return fill(test, &[take(left), take(right)]).map(Some);
         }
-        "?|" | "?&" => {
-            let test = if op == "?|" { "__json_has_any" } else { "__json_has_all" };
+        QuestionPipe | QuestionAnd => {
+            let test = if *op == QuestionPipe { "__json_has_any" } else { "__json_has_all" };
             return fill(&format!("{test}($1, CAST($2 AS text[]))"), &[take(left), take(right)])
                 .map(Some);
         }
-        "->" | "->>" => "json_member",
-        "#>" | "#>>" => read_array(right).map(|()| "json_path")?,
->>>>>>> growth
+        Arrow | LongArrow => "json_member",
+        HashArrow | HashLongArrow => read_array(right).map(|()| "json_path")?,
         _ => return Ok(None),
     };
     Ok(Some(json_part(function, take(left), take(right), matches!(op, LongArrow | HashLongArrow))))

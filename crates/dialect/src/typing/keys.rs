@@ -18,16 +18,9 @@ use super::text::{
     collect_characters, has_own_spaces, holds_text, is_trimmed, pick_text, trimmed, width,
     with_padding,
 };
-<<<<<<< main
 use crate::aggregates::{
     ARRAY_AGG, SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named,
 };
-||||||| base
-use crate::aggregates::{SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named};
-=======
-use crate::aggregates::ARRAY_AGG;
-use crate::aggregates::{SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named};
->>>>>>> growth
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
 use crate::functions::time::{

@@ -18,11 +18,7 @@ use super::text_lists::reads_column;
 use super::text_types::{base_of, type_of};
 use super::unify::common_type;
 use super::{sets, type_of_constant};
-<<<<<<< main
 use crate::functions::time::{INTERVAL, Overload, is_overloaded};
-||||||| base
-=======
->>>>>>> growth
 use crate::functions::{
     MULTIPLY, ROW, TEXT, TO_CHARACTER, is_bytea, is_fraction, is_number, item_type, plain_numeric,
     provisional_type,
@@ -43,14 +39,7 @@ pub struct ParameterTypes {
     pub is_complete: bool,
     /// Whether any value may be a `char(n)`, a `name` or a `"char"`. Otherwise all texts behave alike.
     pub texts_differ: bool,
-<<<<<<< main
     /// Whether any value may be a `char(n)`, other than a column that is only passed on.
-||||||| base
-    /// Which type of text each is, or its items are, if it turns out to be a text.
-    pub text_types: HashMap<String, BaseType>,
-=======
-    /// Whether any value may be a `char(n)`.
->>>>>>> growth
     pub reads_char: bool,
     /// The placeholders whose type of text the node at hand has noted.
     noted_texts: HashSet<String>,
@@ -79,7 +68,6 @@ impl ParameterTypes {
             }
             Expr::InList(test) => {
                 self.note_list(&test.expr, &test.list, schema);
-<<<<<<< main
                 let (read, constants): (Vec<_>, Vec<_>) =
                     test.list.iter().partition(|it| reads_column(it));
                 if constants.len() > 1 || name_of(&test.expr).is_none() {
@@ -90,23 +78,7 @@ impl ParameterTypes {
             Expr::Like(test) | Expr::SimilarTo(test) => {
                 self.accept([&*test.expr, &*test.pattern], &DataType::Utf8);
                 self.note_text([&*test.expr, &*test.pattern], BaseType::Text)
-||||||| base
-                if let [only] = &test.list[..] {
-                    self.note_compared(&test.expr, only, schema);
-                }
-                self.unify([&*test.expr].into_iter().chain(&test.list), schema)
-=======
-                self.unify([&*test.expr].into_iter().chain(&test.list), schema)
->>>>>>> growth
             }
-<<<<<<< main
-||||||| base
-            Expr::Like(test) => self.note_text([&*test.expr, &*test.pattern], BaseType::Text),
-=======
-            Expr::Like(test) | Expr::SimilarTo(test) => {
-                self.note_text([&*test.expr, &*test.pattern], BaseType::Text)
-            }
->>>>>>> growth
             Expr::Not(operand)
             | Expr::IsTrue(operand)
             | Expr::IsFalse(operand)
@@ -265,15 +237,9 @@ impl ParameterTypes {
     /// Notes what the remaining placeholders meet, now that their node is typed.
     pub(super) fn look_back_at(&mut self, typed: &Expr, schema: &DFSchema) {
         let base = base_of(typed, schema);
-<<<<<<< main
         if !matches!(typed, Expr::Column(_) | Expr::Alias(_)) {
             self.reads_char |= base == BaseType::Char || reads_char_column(typed, schema);
         }
-||||||| base
-    pub(super) fn look_back_at(&mut self, typed: &Expr) {
-=======
-        self.reads_char |= base == BaseType::Char;
->>>>>>> growth
         self.texts_differ |= matches!(base, BaseType::Char | BaseType::Name | BaseType::Byte);
         if let Expr::InSubquery(test) = typed
             && let Some(column) = test.subquery.subquery.schema().fields().first()
@@ -512,7 +478,6 @@ fn text_beside(operands: &[&Expr], schema: &DFSchema) -> BaseType {
     common_text(others.filter_map(|it| type_of(it, schema).ok()))
 }
 
-<<<<<<< main
 fn is_char(column: &Field) -> bool {
     SqlType::of(column).base == BaseType::Char
 }
@@ -523,12 +488,6 @@ fn reads_char_column(expr: &Expr, schema: &DFSchema) -> bool {
 
 fn item_of(select: &LogicalPlan, at: usize) -> Option<&Expr> {
     sets::select_list(select)?.expr.get(at)
-||||||| base
-    match SqlType::common(others.filter_map(|it| type_of(it, schema).ok())).base {
-=======
-fn item_of(select: &LogicalPlan, at: usize) -> Option<&Expr> {
-    if let LogicalPlan::Projection(list) = select { list.expr.get(at) } else { None }
->>>>>>> growth
 }
 
 fn common_text(types: impl Iterator<Item = SqlType>) -> BaseType {

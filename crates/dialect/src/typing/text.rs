@@ -212,14 +212,7 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<SqlType>
         {
             return text_types::meet(std::mem::take(&mut texts), schema);
         }
-<<<<<<< main
-        _ if call.func == *INCLUDES => {
-||||||| base
-        _ if call.func == *INCLUDES => {
-            read_compared(&mut call.args.iter_mut().collect::<Vec<_>>(), false, schema)?;
-=======
         "array_includes" | "array_overlaps" => {
->>>>>>> growth
             read_compared(&mut call.args.iter_mut().collect::<Vec<_>>(), schema)?;
             0
         }

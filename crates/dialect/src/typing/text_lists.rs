@@ -2,7 +2,6 @@
 //!
 //! Where their types differ, each comparison has its own rule for trailing spaces, as in PostgreSQL.
 
-<<<<<<< main
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{Case, InList};
@@ -81,70 +80,6 @@ fn type_as_array(test: &mut InList, schema: &DFSchema) -> Result<()> {
         true => meet(test.list.iter_mut().collect(), &types, Meeting::Choice("ARRAY")),
         false => Ok(()),
     }
-||||||| base
-=======
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::expr::{Case, InList};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
-use itertools::Itertools;
-
-use super::expr::binary;
-use super::implicit::is_quoted;
-use super::text::{as_padded, trimmed, without_padding};
-use super::text_types::{base_of, converted, marked};
-use crate::functions::OF_ARRAY;
-use crate::sql_type::BaseType::{self, Byte, Char, Name, Text, Unknown, Varchar};
-use crate::sql_type::SqlType;
-
-/// Converts the operands of such a node, so that each comparison can be typed by itself.
-pub fn prepare(node: &mut Expr, schema: &DFSchema) -> Result<()> {
-    match node {
-        Expr::InList(test) => convert_items(test, schema),
-        Expr::Case(case) => spell_out_tests(case, schema),
-        _ => Ok(()),
-    }
-}
-
-/// Whether the operands are texts, and some of them do not compare as `text` does.
-fn have_own_rules<'a>(operands: impl Iterator<Item = &'a Expr> + Clone, schema: &DFSchema) -> bool {
-    let is_text = |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_string() || it.is_null());
-    operands.clone().any(|it| matches!(base_of(it, schema), Char | Name | Byte))
-        && operands.into_iter().all(is_text)
-}
-
-/// The items of an array meet in one type. Those of `IN` that read no column meet the value too, if there
-/// are several.
-fn convert_items(test: &mut InList, schema: &DFSchema) -> Result<()> {
-    let is_marker = |it: &mut Expr| matches!(it, Expr::ScalarFunction(it) if it.func == *OF_ARRAY);
-    let is_array = test.list.pop_if(is_marker).is_some();
-    if !have_own_rules(test.list.iter().chain([&*test.expr]), schema) {
-        return Ok(());
-    }
-    let value = base_of(&test.expr, schema);
-    let items = test.list.iter_mut().filter(|it| is_array || !reads_column(it)).collect_vec();
-    if !is_array && items.len() < 2 {
-        return Ok(());
-    }
-    let types = items.iter().map(|it| base_of(it, schema));
-    let types = (!is_array).then_some(value).into_iter().chain(types);
-    // The items of a parameter that has no type of text are marked as unknown.
-    let is_open = |it: &&mut Expr| matches!(it, Expr::Literal(_, Some(_)));
-    let common = match SqlType::common(types.map(SqlType::from)).base {
-        Unknown if is_array && items.iter().any(is_open) => return Ok(()),
-        Unknown => Text,
-        own => own,
-    };
-    for item in items {
-        *item = match std::mem::take(item) {
-            // A bare constant takes the value's type, and a scan can skip by it.
-            Expr::Literal(text, _) if common == value && !matches!(common, Text | Varchar) => {
-                Expr::Literal(text.try_as_str().flatten().into(), None)
-            }
-            other => in_type(other, common, schema)?,
-        };
-    }
-    Ok(())
->>>>>>> growth
 }
 
 /// The `items` of a written-out array. In an array of `text`, a `varchar` compares as a `text`.

@@ -27,33 +27,6 @@ const LOST: &str = "\0lost ";
 const DENIED: &str = "\0denied ";
 const REMEDY: &str = "Restore the column, or define the view again with CREATE OR REPLACE VIEW.";
 
-<<<<<<< main
-/// The columns that a relation had `then`, as far as it has them `now`.
-pub fn as_then(now: &SchemaRef, then: &[(String, String)]) -> SchemaRef {
-    let lost = |name: &String| {
-        let mark = Field::new(format!("{LOST}{name}"), DataType::Null, true);
-        Arc::new(Field::new_struct(name, vec![mark], true))
-    };
-    let field =
-        |name: &String| now.fields().find(name).map_or_else(|| lost(name), |it| it.1.clone());
-    Arc::new(Schema::new_with_metadata(
-        Vec::from_iter(then.iter().map(|(name, _)| field(name))),
-        now.metadata().clone(),
-    ))
-||||||| base
-/// The columns of these `names`, as far as the relation has them `now`.
-pub fn as_then(now: &SchemaRef, names: &[String]) -> SchemaRef {
-    let lost = |name: &String| {
-        let mark = Field::new(format!("{LOST}{name}"), DataType::Null, true);
-        Arc::new(Field::new_struct(name, vec![mark], true))
-    };
-    let field =
-        |name: &String| now.fields().find(name).map_or_else(|| lost(name), |it| it.1.clone());
-    Arc::new(Schema::new_with_metadata(
-        Vec::from_iter(names.iter().map(field)),
-        now.metadata().clone(),
-    ))
-=======
 /// The columns that a view has `read`, under their names of then, as far as the relation has them `now`.
 pub fn as_then(now: &SchemaRef, read: &[ReadColumn]) -> SchemaRef {
     let fields = read.iter().map(|column| match find(now, column) {
@@ -61,7 +34,6 @@ pub fn as_then(now: &SchemaRef, read: &[ReadColumn]) -> SchemaRef {
         None => marked(&column.then, format!("{LOST}{}", column.then)),
     });
     Arc::new(Schema::new_with_metadata(Vec::from_iter(fields), now.metadata().clone()))
->>>>>>> growth
 }
 
 fn find<'a>(now: &'a Schema, column: &ReadColumn) -> Option<&'a Field> {
@@ -195,17 +167,9 @@ pub fn first_lost(
     now: &BTreeMap<String, SchemaRef>,
 ) -> Option<Error> {
     let lost_columns = view.reads.iter().flat_map(|(relation, then)| {
-<<<<<<< main
-        let is_lost = |it: &&String| now.get(relation).is_some_and(|now| now.index_of(it).is_err());
-        then.iter().map(|it| &it.0).filter(is_lost).collect::<Vec<_>>()
-||||||| base
-        let is_lost = |it: &&String| now.get(relation).is_some_and(|now| now.index_of(it).is_err());
-        then.iter().filter(is_lost).collect::<Vec<_>>()
-=======
         let is_lost =
             |it: &&ReadColumn| now.get(relation).is_some_and(|now| find(now, it).is_none());
         then.iter().filter(is_lost).map(|it| &it.then).collect::<Vec<_>>()
->>>>>>> growth
     });
     let text = view.query.to_ascii_lowercase();
     let likeliest = lost_columns.min_by_key(|column| !text.contains(&column.to_ascii_lowercase()));
@@ -225,9 +189,10 @@ pub fn is_text_no_more(
     now: &Schema,
     was: fn(&DataType) -> bool,
 ) -> bool {
-    view.reads.get(relation).into_iter().flatten().any(|(name, then)| {
+    view.reads.get(relation).into_iter().flatten().any(|column| {
         let is_other = |it: &Field| !it.data_type().is_string() && !it.data_type().is_null();
-        then.parse().is_ok_and(|then| was(&then)) && now.field_with_name(name).is_ok_and(is_other)
+        column.type_then.parse().is_ok_and(|then| was(&then))
+            && find(now, column).is_some_and(is_other)
     })
 }
 

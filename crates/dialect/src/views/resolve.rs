@@ -98,6 +98,11 @@ impl UsedRelations {
         Ok(resolver.used)
     }
 
+    /// The full names of the views.
+    pub fn view_names(&self) -> Vec<String> {
+        self.views.iter().map(|it| it.name.clone()).collect()
+    }
+
     /// The queries of the views, each with whether it is hidden from the reader.
     pub fn queries(&mut self) -> impl Iterator<Item = (&mut Box<Query>, bool)> {
         self.views.iter_mut().map(|it| (&mut it.query, it.is_hidden))

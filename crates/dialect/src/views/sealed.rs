@@ -23,63 +23,33 @@ use datafusion::sql::sqlparser::ast::{self, Query};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::PlanWalks;
 
-<<<<<<< main
-use super::{STAND_INS, StoredView, Use, UsedViews, columns, name_in, relations_in};
-||||||| base
-use super::{STAND_INS, Use, UsedViews, columns, name_in, relations_in};
-=======
 use super::resolve::{Named, Use};
-use super::{ReadColumn, STAND_INS, UsedRelations, columns};
->>>>>>> growth
+use super::{ReadColumn, STAND_INS, StoredView, UsedRelations, columns};
 use crate::barrier::{self, conceal};
 use crate::{CATALOG, SCHEMA, WRITTEN_IN, to_error, written_in};
 
-<<<<<<< main
-/// The plans of a statement's views, by the names of their stand-ins.
-#[derive(Default)]
-pub struct SealedViews(HashMap<String, SealedView>);
-
-struct SealedView {
-    name: String,
-    plan: LogicalPlan,
-    /// Whether a column below it has got its first type since the view was made.
-    follows_a_first_type: bool,
-||||||| base
-/// The plans of a statement's views, by the names of their stand-ins.
-#[derive(Default)]
-pub struct SealedViews(HashMap<String, (String, LogicalPlan)>);
-=======
 /// The plans of a statement's views.
 pub struct SealedViews {
     /// By the names of their stand-ins.
-    plans: HashMap<String, Arc<LogicalPlan>>,
+    plans: HashMap<String, SealedView>,
     /// What the statement's own query names.
     named: Vec<Named>,
->>>>>>> growth
+}
+
+struct SealedView {
+    plan: Arc<LogicalPlan>,
+    /// Whether a column below it has got its first type since the view was made.
+    follows_a_first_type: bool,
 }
 
 impl UsedRelations {
     /// `state` must have all of their tables.
     pub async fn seal(self, state: &SessionState) -> Result<SealedViews> {
-<<<<<<< main
-        let mut sealed = SealedViews::default();
-        for mut used in self.0 {
-            let planned = sealed.plan_view(state, &mut used).await;
-            let view = planned.map_err(|it| if used.is_hidden { conceal(it, None) } else { it })?;
-            sealed.0.insert(used.stand_in, view);
-||||||| base
-        let mut sealed = SealedViews::default();
-        for mut used in self.0 {
-            let planned = sealed.plan_view(state, &mut used).await;
-            let plan = planned.map_err(|it| if used.is_hidden { conceal(it, None) } else { it })?;
-            sealed.0.insert(used.stand_in, (used.name, plan));
-=======
         let mut sealed = SealedViews { plans: HashMap::new(), named: self.named };
         for used in self.views {
             let planned = sealed.plan_view(state, &used).await;
-            let plan = planned.map_err(|it| if used.is_hidden { conceal(it, None) } else { it })?;
-            sealed.plans.insert(used.stand_in, plan.into());
->>>>>>> growth
+            let view = planned.map_err(|it| if used.is_hidden { conceal(it, None) } else { it })?;
+            sealed.plans.insert(used.stand_in, view);
         }
         Ok(sealed)
     }
@@ -118,19 +88,9 @@ impl SealedViews {
         Ok(columns)
     }
 
-<<<<<<< main
-    async fn plan_view(&self, state: &SessionState, used: &mut Use) -> Result<SealedView> {
-        let Use { name, view, query, hides, .. } = used;
-        let own = self.state_for(state, query, &view.reads).await.map_err(to_error)?;
-||||||| base
-    async fn plan_view(&self, state: &SessionState, used: &mut Use) -> Result<LogicalPlan> {
-        let Use { name, view, query, hides, .. } = used;
-        let own = self.state_for(state, query, &view.reads).await.map_err(to_error)?;
-=======
-    async fn plan_view(&self, state: &SessionState, used: &Use) -> Result<LogicalPlan> {
+    async fn plan_view(&self, state: &SessionState, used: &Use) -> Result<SealedView> {
         let Use { name, view, query, named, hides, .. } = used;
         let own = self.state_for(state, named, &view.reads).await.map_err(to_error)?;
->>>>>>> growth
         let planned = crate::plan(&own, as_statement(query.clone())).await;
         let plan = match planned {
             Ok(plan) => columns::check_none_lost(name, &plan).map(|()| plan)?,
@@ -150,7 +110,7 @@ impl SealedViews {
         let plan = crate::print_vectors(plan, is_text).map_err(to_error)?;
         // Typing resolves the last names. Those that resolve here never look further out.
         let typed = crate::optimize::typed(state, plan.clone())?;
-        let follows_a_first_type = self.follows_a_first_type(state, query, view).await?;
+        let follows_a_first_type = self.follows_a_first_type(state, named, view).await?;
         columns::check_types(name, typed.schema(), view, follows_a_first_type)?;
         let mark = TableReference::bare(format!("{}{name}", barrier::MARK));
         let plan = match hides {
@@ -159,20 +119,21 @@ impl SealedViews {
             ),
             false => plan,
         };
-        Ok(SealedView { name: name.clone(), plan, follows_a_first_type })
+        Ok(SealedView { plan: plan.into(), follows_a_first_type })
     }
 
     /// A column of CSV is text until it has values. That explains nothing if a real text has changed too.
     async fn follows_a_first_type(
         &self,
         state: &SessionState,
-        query: &mut Query,
+        named: &[Named],
         view: &StoredView,
     ) -> Result<bool> {
         let mut follows = false;
-        for (place, name, source) in self.named_in(state, query).await.map_err(to_error)? {
-            let was = |then| columns::is_text_no_more(view, &name, &source.schema(), then);
-            let inner = self.0.get(place.table()).filter(|_| place.schema() == Some(STAND_INS));
+        for relation in named {
+            let now = self.source(state, relation).await.map_err(to_error)?.schema();
+            let was = |then| columns::is_text_no_more(view, &relation.full_name, &now, then);
+            let inner = relation.stand_in.as_ref().and_then(|it| self.plans.get(it));
             if inner.is_some_and(|it| it.follows_a_first_type) {
                 follows = true;
             } else if was(DataType::is_string) {
@@ -183,50 +144,12 @@ impl SealedViews {
         Ok(follows)
     }
 
-<<<<<<< main
-    /// Each table and view of `public` in `query`: where it is looked up, its name, and its rows.
-    async fn named_in(
-        &self,
-        state: &SessionState,
-        query: &mut Query,
-    ) -> Planned<Vec<(TableReference, String, Source)>> {
-        let mut named = Vec::new();
-        for relation in relations_in(query, &[]) {
-            if let Some(stand_in) = name_in(STAND_INS, &relation)
-                && let Some(SealedView { name, plan, .. }) = self.0.get(&stand_in)
-            {
-                let place = TableReference::partial(STAND_INS, stand_in);
-                named.push((place, name.clone(), Source::View(plan.clone().into())));
-            } else if let Some(name) = name_in(SCHEMA, &relation) {
-                let place = TableReference::partial(SCHEMA, &*name);
-                let table = state.schema_for_ref(place.clone())?.table(&name).await?;
-                named.extend(table.map(|table| (place, name, Source::Table(table))));
-||||||| base
-    /// Each table and view of `public` in `query`: where it is looked up, its name, and its rows.
-    async fn named_in(
-        &self,
-        state: &SessionState,
-        query: &mut Query,
-    ) -> Planned<Vec<(TableReference, String, Source)>> {
-        let mut named = Vec::new();
-        for relation in relations_in(query, &[]) {
-            if let Some(stand_in) = name_in(STAND_INS, &relation)
-                && let Some((name, plan)) = self.0.get(&stand_in)
-            {
-                let place = TableReference::partial(STAND_INS, stand_in);
-                named.push((place, name.clone(), Source::View(plan.clone().into())));
-            } else if let Some(name) = name_in(SCHEMA, &relation) {
-                let place = TableReference::partial(SCHEMA, &*name);
-                let table = state.schema_for_ref(place.clone())?.table(&name).await?;
-                named.extend(table.map(|table| (place, name, Source::Table(table))));
-=======
     async fn source(&self, state: &SessionState, named: &Named) -> Planned<Source> {
         let source = match &named.stand_in {
-            Some(stand_in) => self.plans.get(stand_in).cloned().map(Source::View),
+            Some(stand_in) => self.plans.get(stand_in).map(|it| Source::View(it.plan.clone())),
             None => {
                 let tables = state.schema_for_ref(TableReference::bare(&*named.full_name))?;
                 tables.table(&named.full_name).await?.map(Source::Table)
->>>>>>> growth
             }
         };
         source.map_or_else(|| internal_err!("a relation was resolved and not pinned"), Ok)
@@ -236,16 +159,8 @@ impl SealedViews {
     async fn state_for(
         &self,
         state: &SessionState,
-<<<<<<< main
-        query: &mut Query,
-        reads: &BTreeMap<String, Vec<(String, String)>>,
-||||||| base
-        query: &mut Query,
-        reads: &BTreeMap<String, Vec<String>>,
-=======
         named: &[Named],
         reads: &BTreeMap<String, Vec<ReadColumn>>,
->>>>>>> growth
     ) -> Planned<SessionState> {
         let database = MemoryCatalogProvider::new();
         let Some(whole) = state.catalog_list().catalog(CATALOG) else {

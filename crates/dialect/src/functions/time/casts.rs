@@ -25,13 +25,7 @@ use crate::functions::{Function, as_given, define};
 
 pub const ALL: [&Function; 2] = [&CAST_TIME, &TRY_CAST_TIME];
 
-<<<<<<< main
-/// `cast_time(value, like, zone, …)` has the type of `like`.
-||||||| base
-/// `cast_time(value, like, zone)` has the type of `like`.
-=======
-/// `cast_time(value, like, zone)` has the type of `like`. With a fourth argument, it reads the day first.
->>>>>>> growth
+/// `cast_time(value, like, zone, …)` has the type of `like`. With a fifth argument, it reads the day first.
 pub static CAST_TIME: Function = LazyLock::new(|| {
     define("cast_time", as_given, type_of_like, |args, to| in_zone(args, to, false))
 });
@@ -50,7 +44,7 @@ fn type_of_like(types: &[DataType]) -> Result<DataType> {
 fn in_zone(args: &[ArrayRef], to: &DataType, is_attempt: bool) -> Result<ArrayRef> {
     let zone = args.get(2).and_then(|zone| zone.as_string_view_opt()?.iter().next().flatten());
     let mut zone = zone_named(zone.unwrap_or("UTC"))?;
-    zone.day_first = args.len() > 3;
+    zone.day_first = args.len() > 4;
     cast_time(&args[0], to, &zone, is_attempt)
 }
 
