@@ -51,9 +51,10 @@ pub struct Login {
 /// What a session's login was judged by. It may have been a catalog that was old.
 pub struct Admission {
     recoveries: u64,
-<<<<<<< main
     /// See [`Author::verifier`].
     verifier: Option<String>,
+    /// Signs the state of a session behind a gateway.
+    state_key: hmac::Key,
 }
 
 impl Admission {
@@ -65,15 +66,17 @@ impl Admission {
     pub fn follow(&mut self, verifier: Option<String>) {
         self.verifier = verifier.or(self.verifier.take());
     }
-||||||| base
-    /// It changes with the password. `None` for one who has no account.
-    token_key: Option<Vec<u8>>,
-=======
-    /// It changes with the password. `None` for one who has no account.
-    token_key: Option<Vec<u8>>,
-    /// Signs the state of a session behind a gateway.
-    state_key: hmac::Key,
->>>>>>> growth
+
+    /// Appends a signature that any coordinator can check, until the user's password changes.
+    pub fn sign(&self, mut state: Vec<u8>) -> Vec<u8> {
+        state.extend_from_slice(hmac::sign(&self.state_key, &state).as_ref());
+        state
+    }
+
+    pub fn verify<'a>(&self, signed: &'a [u8]) -> Result<&'a [u8]> {
+        let (state, signature) = signed.split_last_chunk::<32>().ok_or_else(login_ended)?;
+        hmac::verify(&self.state_key, state, signature).map(|()| state).map_err(|_| login_ended())
+    }
 }
 
 /// What a client must do to be let in under some name.
@@ -128,9 +131,8 @@ impl Logins {
     /// Makes `admin` an administrator with this password, whatever they were before.
     async fn ensure_admin(&self, password: &str) -> Result<()> {
         let verifier = Some(Some(Verifier::stored_form(password)?));
-<<<<<<< main
-        let (options, password) =
-            (UserOptions { verifier, admin: Some(true) }, password.to_owned());
+        let options = UserOptions { verifier, admin: Some(true), can_log_in: Some(true) };
+        let password = password.to_owned();
         let reset = move |users: &Users| {
             let (name, options) = (FIRST_USER.to_owned(), options.clone());
             let fits = |it: Verifier| it.accepts(&it.client_key(&password));
@@ -139,17 +141,6 @@ impl Logins {
                 Some(_) => Some(UserChange::Alter { name, options }),
                 None => Some(UserChange::Create { name, options }),
             }
-||||||| base
-        let options = UserOptions { verifier, admin: Some(true) };
-        let change = match present {
-            Some(_) => UserChange::Alter { name, options },
-            None => UserChange::Create { name, options },
-=======
-        let options = UserOptions { verifier, admin: Some(true), can_log_in: Some(true) };
-        let change = match present {
-            Some(_) => UserChange::Alter { name, options },
-            None => UserChange::Create { name, options },
->>>>>>> growth
         };
         let catalog = self.catalog.clone();
         blocking(move || catalog.reset_at_start(Arc::new(reset))).await
@@ -243,18 +234,10 @@ impl Logins {
     }
 
     /// For someone who has just been let in.
-<<<<<<< main
-    pub fn admission(&self) -> Admission {
-        Admission { recoveries: self.catalog.recoveries(), verifier: None }
-||||||| base
     pub fn admission(&self, identity: &Identity) -> Admission {
         let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
-        Admission { recoveries: self.catalog.recoveries(), token_key }
-=======
-    pub fn admission(&self, identity: &Identity) -> Admission {
-        let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
-        let secret = match (&token_key, identity.account) {
-            (Some(key), _) => key.clone(),
+        let secret = match (token_key, identity.account) {
+            (Some(key), _) => key,
             // Whoever has no account is an administrator, and gains nothing by forging a state.
             (None, None) => Vec::new(),
             (None, Some(_)) => rand::random::<[u8; 32]>().into(),
@@ -262,8 +245,7 @@ impl Logins {
         // Not the key of tokens, so that no state can pass for one.
         let state_key =
             hmac::Key::new(hmac::HMAC_SHA256, &[&secret, &b"session state"[..]].concat());
-        Admission { recoveries: self.catalog.recoveries(), token_key, state_key }
->>>>>>> growth
+        Admission { recoveries: self.catalog.recoveries(), verifier: None, state_key }
     }
 
     /// Fails if the catalog has been recovered since, and would not have let them in.
@@ -329,24 +311,17 @@ impl Logins {
     }
 }
 
-impl Admission {
-    /// Appends a signature that any coordinator can check, until the user's password changes.
-    pub fn sign(&self, mut state: Vec<u8>) -> Vec<u8> {
-        state.extend_from_slice(hmac::sign(&self.state_key, &state).as_ref());
-        state
-    }
-
-    pub fn verify<'a>(&self, signed: &'a [u8]) -> Result<&'a [u8]> {
-        let (state, signature) = signed.split_last_chunk::<32>().ok_or_else(login_ended)?;
-        hmac::verify(&self.state_key, state, signature).map(|()| state).map_err(|_| login_ended())
-    }
-}
-
 impl Login {
     /// For those who came before the first user.
     pub fn without_account(identity: Identity) -> Self {
         Self { token: token::issue(&identity.name, None, chrono::Utc::now()), identity }
     }
+}
+
+/// The key that their login was checked against. `None` if it has changed since, or they have no account.
+fn token_key_of(identity: &Identity, users: &Users) -> Option<Vec<u8>> {
+    let user = identity.account.and(users.named(&identity.name))?;
+    (user.credential().token_key == identity.credential.token_key).then(|| user.token_key.clone())
 }
 
 fn login_ended() -> Error {
@@ -416,9 +391,9 @@ mod tests {
         let owner = logins.check(peer, "admin", "barley").await.unwrap().identity;
         let set_password = |identity| {
             let transaction = logins.catalog.begin(Scope::Statement);
-            let options = UserOptions { verifier: Some(Some("mine".into())), admin: None };
+            let options = UserOptions { verifier: Some(Some("mine".into())), ..Default::default() };
             transaction.change_users(&UserChange::Alter { name: "admin".into(), options }).unwrap();
-            let author = Some(logins.admission().author(identity));
+            let author = Some(logins.admission(identity).author(identity));
             transaction.commit(&Commit { author, ..Commit::default() }).map_err(|it| it.state)
         };
         assert_eq!(set_password(&thief), Err(SqlState::INSUFFICIENT_PRIVILEGE));

@@ -27,14 +27,8 @@ use pivotwell_scheduler::Elsewhere;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
-<<<<<<< main
 use self::ages::{Ages, QueryStarts};
 use crate::driver::Owned;
-||||||| base
-use crate::driver::Owned;
-=======
-use crate::driver::{Owned, SpoolUse};
->>>>>>> growth
 use crate::session::{Amounts, Engine, SessionRow, Signal, TIME_TO_RETURN, adopt, orphaned};
 
 const ROUND: Duration = Duration::from_millis(200);
@@ -59,14 +53,9 @@ pub struct News {
     signals: Vec<Signal>,
     /// What counts against each user's limits.
     held: HashMap<String, Amounts>,
-<<<<<<< main
     spool_use: Vec<crate::driver::SpoolUse>,
     /// Of all unfinished queries, whoever owns them.
     ages: Ages,
-||||||| base
-=======
-    spool: SpoolUse,
->>>>>>> growth
 }
 
 /// The coordinators as of the last round.
@@ -255,12 +244,7 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
     rounds.make()?;
     let peers = rounds.engine.peers.clone();
     let run = move || {
-<<<<<<< main
         pivotwell_catalog::hurry_this_thread();
-||||||| base
-=======
-        pivotwell_catalog::hurry_reads_of_this_thread();
->>>>>>> growth
         let mut failing = false;
         loop {
             std::thread::sleep(ROUND);
@@ -286,7 +270,7 @@ pub async fn drain(engine: &Engine) {
     engine.peers.adopt_no_more();
     loop {
         if engine.peers.alive().len() > 1 {
-            hand_over(engine);
+            hand_over(engine, |owned| !owned.is_tied.load(Relaxed));
         }
         // Also gives gateways the time to take their sessions elsewhere.
         tokio::time::sleep(ROUND).await;
@@ -374,14 +358,8 @@ impl Rounds {
         let mut news = News { active_workers: driver.active_workers(), ..News::default() };
         if self.engine.peers.alive().len() > 1 {
             (news.parked, news.signals) = (driver.parked(), self.engine.sessions.outgoing());
-<<<<<<< main
             news.held = self.engine.quotas.held();
             news.spool_use = driver.spool_use();
-||||||| base
-            news.held = self.engine.quotas.held();
-=======
-            (news.held, news.spool) = (self.engine.quotas.held(), driver.spool_use());
->>>>>>> growth
             // What idle sessions last ran would be most of the news.
             news.sessions = self.engine.sessions.rows();
             news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
@@ -415,14 +393,8 @@ impl Rounds {
         }
         let held = others.clone().flat_map(|(_, news)| news.held.clone());
         self.engine.quotas.note_elsewhere(held.collect());
-<<<<<<< main
         let spool_use = others.clone().flat_map(|(_, news)| news.spool_use.clone());
         self.engine.driver.note_spool_use_elsewhere(spool_use.collect());
-||||||| base
-=======
-        let spools: Vec<_> = others.clone().map(|(it, news)| (it.id, &news.spool)).collect();
-        self.engine.driver.note_spool_elsewhere(self.id, &spools);
->>>>>>> growth
         let longest_silence = others.clone().map(|(it, _)| it.silence).max();
         let all_heard_at = longest_silence.and_then(|it| Instant::now().checked_sub(it));
         let own = self.engine.driver.active_workers();

@@ -11,23 +11,13 @@
 //! | Its time                  | `SIGKILL`: from its session, or from the [`watchdog`]            |
 //! | All statements' memory    | The watchdog, which ends the largest of the user who has most    |
 //! | The number of processes   | A turn for each statement, of which one user can have an eighth  |
-<<<<<<< main
 //! | Those that want a core    | The [`gate`], at which statements wait for one to come free      |
-||||||| base
-=======
-//! | The cores that they plan on | A queue in which users take turns: see [`cores`]               |
->>>>>>> growth
 //!
 //! A process serves one statement at a time, and is used again only if that left it small.
 
 mod channel;
 mod confinement;
-<<<<<<< main
 mod gate;
-||||||| base
-=======
-mod cores;
->>>>>>> growth
 mod process;
 mod watchdog;
 
@@ -46,12 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::channel::{Channel, decode};
 pub use self::confinement::{STACK_BYTES, confined};
-<<<<<<< main
-use self::gate::{Admission, Gate};
-||||||| base
-=======
-use self::cores::Cores;
->>>>>>> growth
+use self::gate::{Admission, Gate, Need};
 use self::process::Process;
 pub use self::process::{Death, SANDBOX_COMMAND};
 
@@ -61,7 +46,6 @@ const MOST_PROCESSES_A_USER: usize = 32;
 const KEPT_FOR_NEWCOMERS: usize = 32;
 
 pub struct Sandboxes {
-    pub cores: Arc<Cores>,
     /// Of one statement.
     memory: Bytes,
     /// The last to have been used is the last in here, and the next to be used.
@@ -115,18 +99,9 @@ impl Sandboxes {
         let (idle, busy, turns_by_user) = Default::default();
         let [turns, first_turns] = [MOST_PROCESSES - KEPT_FOR_NEWCOMERS, KEPT_FOR_NEWCOMERS]
             .map(|it| Arc::new(Semaphore::new(it)));
-<<<<<<< main
         let gate = Gate::new(|| std::thread::available_parallelism().map_or(1, usize::from));
         let sandboxes =
             Arc::new(Self { memory, idle, busy, turns, first_turns, turns_by_user, gate });
-||||||| base
-        let sandboxes = Arc::new(Self { memory, idle, busy, turns, first_turns, turns_by_user });
-=======
-        // One more, since a statement passes between two processes and leaves gaps.
-        let cores = Cores::new(std::thread::available_parallelism().map_or(1, usize::from) + 1);
-        let sandboxes =
-            Arc::new(Self { cores, memory, idle, busy, turns, first_turns, turns_by_user });
->>>>>>> growth
         sandboxes.idle.lock().push((Process::start(memory)?, Instant::now()));
         watchdog::start(Arc::downgrade(&sandboxes)).map(|()| sandboxes)
     }
@@ -141,7 +116,12 @@ impl Sandboxes {
             kept = self.first_turns.clone().acquire_owned(), if is_first => kept,
         };
         let permits = [own, shared.map_err(Error::internal)?];
-        Ok(Turn { _admission: self.gate.pass(user).await?, _permits: permits })
+        Ok(Turn { _admission: self.gate.pass(user, Need::Process).await?, _permits: permits })
+    }
+
+    /// For planning that needs no process, such as that of a cached plan. See [`Admission::spend_on`].
+    pub async fn core(&self, user: &str) -> Result<Admission> {
+        self.gate.pass(user, Need::Core).await
     }
 
     fn turns_of(&self, user: &str) -> Arc<Semaphore> {

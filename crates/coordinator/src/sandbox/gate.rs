@@ -1,17 +1,23 @@
-//! Lets a statement start another sandbox only while a core is free for it.
+//! Lets a statement be planned, and start another sandbox, only while a core is free for it.
 //!
 //! On busy cores, a new process only slows those that are about to come free. So a statement waits
 //! here for one of them, which costs nothing. Users take turns, so a flood delays those who send it.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::sync::oneshot;
 
 /// With one, a core would stand idle during each short wait for the catalog.
 const STATEMENTS_A_CORE: usize = 2;
+/// The watchdog sees only processes. Planning without one that takes longer than this is waiting for a
+/// listing, or is heavy. It goes on beside the others, so that it cannot keep them from the cores.
+const LONGEST_HOLD: Duration = Duration::from_millis(25);
+/// Beyond so many waiting statements, users who have more than their part of them are refused.
+const MOST_WAITING: usize = 4096;
 
 pub struct Gate {
     /// The cores can change while the coordinator runs, and counting them takes a while.
@@ -33,11 +39,20 @@ struct State {
     census: Census,
     cores: usize,
     admitted: usize,
-    /// By user. None of the inner queues is empty.
-    waiting: VecDeque<(String, VecDeque<oneshot::Sender<Admission>>)>,
+    /// A user is in here, and in `turns`, while they have a statement waiting.
+    waiting: HashMap<Arc<str>, VecDeque<oneshot::Sender<Admission>>>,
+    turns: VecDeque<Arc<str>>,
+    statements_waiting: usize,
 }
 
-/// The right to use a process, and to start one if none is idle.
+/// What a statement is planned with.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    Core,
+    Process,
+}
+
+/// The right to plan: to use a process, and to start one if none is idle.
 pub struct Admission(Option<Arc<Gate>>);
 
 impl Gate {
@@ -46,15 +61,16 @@ impl Gate {
         Arc::new(Self { count_cores, state: state.into() })
     }
 
-    pub async fn pass(self: &Arc<Self>, user: &str) -> Result<Admission> {
+    pub async fn pass(self: &Arc<Self>, user: &str, need: Need) -> Result<Admission> {
         let (admit, admitted) = oneshot::channel();
-        self.change(|state| match state.waiting.iter_mut().find(|(name, _)| name == user) {
-            Some((_, own)) => {
-                own.retain(|it| !it.is_closed());
-                own.push_back(admit);
+        self.change(|state| {
+            let would_start_process =
+                (state.census.processes..state.useful_processes()).contains(&state.admitted);
+            if need == Need::Process && would_start_process {
+                state.cores = (self.count_cores)();
             }
-            None => state.waiting.push_back((user.into(), [admit].into())),
-        });
+            state.enqueue(user, admit)
+        })?;
         admitted.await.map_err(Error::internal)
     }
 
@@ -72,8 +88,7 @@ impl Gate {
     fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state);
-        while !state.waiting.is_empty()
-            && self.has_room(&mut state)
+        while state.has_room()
             && let Some(admit) = state.next_in_line()
         {
             match admit.send(Admission(Some(self.clone()))) {
@@ -84,13 +99,6 @@ impl Gate {
         }
         outcome
     }
-
-    fn has_room(&self, state: &mut State) -> bool {
-        if (state.census.processes..state.useful_processes()).contains(&state.admitted) {
-            state.cores = (self.count_cores)();
-        }
-        state.admitted < state.census.processes.max(state.useful_processes())
-    }
 }
 
 impl State {
@@ -98,13 +106,54 @@ impl State {
         self.census.lingering + self.cores * STATEMENTS_A_CORE
     }
 
-    fn next_in_line(&mut self) -> Option<oneshot::Sender<Admission>> {
-        let (user, mut own) = self.waiting.pop_front()?;
-        let next = own.pop_front();
-        if !own.is_empty() {
-            self.waiting.push_back((user, own));
+    fn has_room(&self) -> bool {
+        self.admitted < self.census.processes.max(self.useful_processes())
+    }
+
+    fn enqueue(&mut self, user: &str, admit: oneshot::Sender<Admission>) -> Result<()> {
+        let users = self.waiting.len();
+        match self.waiting.get_mut(user) {
+            Some(own)
+                if self.statements_waiting >= MOST_WAITING && own.len() >= MOST_WAITING / users =>
+            {
+                let message = format!("too many queries: {MOST_WAITING} are waiting to be planned");
+                return Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
+                    .with_hint("Try again in a little while."));
+            }
+            Some(own) => own.push_back(admit),
+            None => {
+                let user = Arc::<str>::from(user);
+                self.waiting.insert(user.clone(), [admit].into());
+                self.turns.push_back(user);
+            }
         }
-        next
+        self.statements_waiting += 1;
+        Ok(())
+    }
+
+    fn next_in_line(&mut self) -> Option<oneshot::Sender<Admission>> {
+        let user = self.turns.pop_front()?;
+        self.statements_waiting -= 1;
+        let own = self.waiting.get_mut(&user)?;
+        let admit = own.pop_front();
+        match own.is_empty() {
+            true => drop(self.waiting.remove(&user)),
+            false => self.turns.push_back(user),
+        }
+        admit
+    }
+}
+
+impl Admission {
+    /// Lets the next statement in when `work` ends, or has taken long.
+    pub async fn spend_on<T>(self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        let quick = tokio::time::timeout(LONGEST_HOLD, &mut work).await;
+        drop(self);
+        match quick {
+            Ok(outcome) => outcome,
+            Err(_) => work.await,
+        }
     }
 }
 
@@ -126,7 +175,9 @@ mod tests {
     use super::*;
 
     fn pass_all(gate: &Arc<Gate>) -> Vec<Admission> {
-        std::iter::from_fn(|| gate.pass("bob").now_or_never()).map(Result::unwrap).collect()
+        std::iter::from_fn(|| gate.pass("bob", Need::Process).now_or_never())
+            .map(Result::unwrap)
+            .collect()
     }
 
     #[test]
@@ -137,7 +188,7 @@ mod tests {
         assert_eq!(pass_all(&gate).len(), 5);
 
         let _blocked = pass_all(&gate);
-        let mut waiting = pin!(gate.pass("ann"));
+        let mut waiting = pin!(gate.pass("ann", Need::Process));
         assert!(waiting.as_mut().now_or_never().is_none());
         assert!(gate.observe(Census { processes: 5, lingering: 4 }));
         assert!(waiting.now_or_never().is_some());
@@ -146,13 +197,39 @@ mod tests {
     #[tokio::test]
     async fn n18_a_user_does_not_wait_behind_the_floods_of_others() {
         let (gate, order) = (Gate::new(|| 1), Mutex::new(String::new()));
-        let _other = gate.pass("d").await.unwrap();
+        let _other = gate.pass("d", Need::Process).await.unwrap();
         let plan = async |user| {
-            let _admission = gate.pass(user).await.unwrap();
+            let _admission = gate.pass(user, Need::Process).await.unwrap();
             order.lock().push_str(user);
             tokio::task::yield_now().await;
         };
         join_all(["b", "b", "b", "b", "c", "c", "c", "a"].map(plan)).await;
         assert_eq!(order.into_inner(), "bbcabcbc");
+    }
+
+    #[tokio::test]
+    async fn a_full_queue_refuses_only_the_user_who_filled_it_and_cancelling_loses_no_core() {
+        let gate = Gate::new(|| 1);
+        let admissions = pass_all(&gate);
+        // `pass_all` has left one waiting.
+        for _ in 1..MOST_WAITING {
+            assert!(gate.pass("bob", Need::Core).now_or_never().is_none());
+        }
+        let refusal = gate.pass("bob", Need::Core).await.err().unwrap();
+        assert_eq!(refusal.state, SqlState::INSUFFICIENT_RESOURCES);
+        assert!(gate.pass("ann", Need::Core).now_or_never().is_none());
+        drop(admissions);
+        assert_eq!(pass_all(&gate).len(), STATEMENTS_A_CORE);
+    }
+
+    #[tokio::test]
+    async fn a_statement_that_never_ends_gives_its_core_up() {
+        let gate = Gate::new(|| 1);
+        let mut admissions = pass_all(&gate);
+        let endless = admissions.pop().unwrap().spend_on(std::future::pending::<()>());
+        tokio::select! {
+            () = endless => unreachable!(),
+            admission = gate.pass("ann", Need::Core) => assert!(admission.is_ok()),
+        }
     }
 }
