@@ -59,7 +59,6 @@ def _move_sqlite(source: Path, target: Path) -> None:
         path.rename(target / path.name)
 
 
-<<<<<<< main
 def _end_of(log: Path) -> str:
     try:
         with log.open("rb") as file:
@@ -67,12 +66,11 @@ def _end_of(log: Path) -> str:
             return "\n".join(file.read().decode(errors="replace").splitlines()[-_REPORTED_LINES:])
     except OSError:
         return ""
-||||||| base
-=======
+
+
 def processor_seconds_of(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
->>>>>>> growth
 
 
 def parent_of(pid: int) -> int:
@@ -285,15 +283,11 @@ class Cluster:
             node.doors = {door: n[door] for door in described if door in n}
             self.nodes.append(node)
         self.addresses = described
-<<<<<<< main
         listening = {it for node in self.nodes for it in [node.address, *node.doors.values()]}
         self._ports |= ports.shared_with(process.pid, listening)
         self._unheld = listening - self._ports.keys()
-||||||| base
-=======
         if _THROUGH_GATEWAY:
             described["sql"] = described.get("gateway", described["sql"])
->>>>>>> growth
 
     def stop(self) -> None:
         for process in self._processes:

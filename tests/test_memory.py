@@ -220,7 +220,6 @@ def test_a_value_that_explodes_fails_only_its_query(large, sql):
 
 
 @pytest.mark.parametrize("rest", ["", "GROUP BY v % 2"])
-<<<<<<< main
 def test_n36_a_list_is_collected_from_very_many_small_batches(large, rest):
     """The wide constant leaves a batch one row. Visiting all earlier ones for each took minutes."""
     rows = "generate_series(1, 100000) g(v) WHERE v::text <> repeat('x', 1000000)"
@@ -233,14 +232,6 @@ def test_n36_a_list_that_is_refused_until_its_batches_are_small_still_ends(tmp_p
     data = datasets.from_script(TABLES / "memory.sql")
     with small_workers(tmp_path, data, 192 * MIB, workers=1) as database:
         fails(database, sql, "53200")
-||||||| base
-=======
-def test_a_list_is_collected_from_very_many_small_batches(large, rest):
-    """The wide constant leaves a batch one row. Visiting all earlier ones for each took minutes."""
-    rows = "generate_series(1, 100000) g(v) WHERE v::text <> repeat('x', 1000000)"
-    sql = f"SELECT sum(n) FROM (SELECT cardinality(array_agg(v)) AS n FROM {rows} {rest}) t"
-    assert large.client.run(sql).rows == [(100_000,)]
->>>>>>> growth
 
 
 def test_a_stored_value_larger_than_the_budget(large, tmp_path):

@@ -115,8 +115,9 @@ def test_a_limit_ends_an_endless_recursion_that_is_joined(ours, seed):
     assert outcome(ours, f"SET statement_timeout = '60s'; {sql}") == [(1,), (2,), (5,), (7,)]
 
 
-def test_n7_a_long_series_reaches_the_client_in_order(agree):
-    agree("SELECT * FROM generate_series(1, 1200000)")
+def test_n7_a_long_series_reaches_the_client_in_order(ours):
+    rows = outcome(ours, "SELECT * FROM generate_series(1, 1200000)")
+    assert rows == [(n,) for n in range(1, 1_200_001)]
 
 
 @known_issue(
@@ -124,7 +125,6 @@ def test_n7_a_long_series_reaches_the_client_in_order(agree):
     strict=False,
     fails_with="AssertionError",
 )
-<<<<<<< main
 def test_n7_a_long_series_keeps_its_order_past_a_subquery(agree):
     agree("""SELECT g FROM generate_series(1, 1200000) g
         WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0""")
@@ -143,13 +143,3 @@ def test_sql19_a_series_keeps_its_order_past_a_window_of_all_rows(agree, last, e
 )
 def test_sql20_values_of_a_rows_columns_keep_their_order(agree, sql):
     agree(sql.format("t, LATERAL (VALUES (b), (1), (2), (c)) v (x) WHERE id = 1"))
-||||||| base
-def test_a_long_series_reaches_the_client_in_order(agree):
-    agree("SELECT * FROM generate_series(1, 1200000)")
-=======
-def test_a_long_series_reaches_the_client_in_order(ours):
-    rows = outcome(ours, "SELECT * FROM generate_series(1, 1200000)")
-    # Compared apart from the assertion, since pytest can take minutes to show how they differ.
-    is_in_order = rows == [(n,) for n in range(1, 1_200_001)]
-    assert is_in_order
->>>>>>> growth

@@ -31,12 +31,8 @@ from tests.bugs import known_issue, test_security, test_stability
 from tests.bugs.test_files import attach, may_refuse, write
 from tests.bugs.test_promises import HOLD_SYNCS
 from tests.bugs.test_storage import run, small_cluster
-<<<<<<< main
 from tests.bugs.test_upgrade import in_catalog
-||||||| base
-=======
 from tests.gateway.conftest import host_of
->>>>>>> growth
 
 ROWS = 300_000
 WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
@@ -44,7 +40,6 @@ WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
 
 def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
     failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
-<<<<<<< main
     with small_cluster(tmp_path, coordinators=2) as cluster:
         sleeper, cluster.addresses = cluster.coordinator, cluster.coordinators[1].doors
         with contextlib.closing(cluster.connect(sleeper)) as connection:
@@ -71,17 +66,10 @@ def test_p27_so_does_a_write(tmp_path):
             sleeper.resume()
             connection.execute("COMMIT")
         assert run(cluster, "SELECT n FROM t") == [(1,)]
-||||||| base
-    with small_cluster(tmp_path, coordinators=2) as cluster:
-        sleeper, cluster.addresses = cluster.coordinator, cluster.coordinators[1].doors
-        with contextlib.closing(cluster.connect(sleeper)) as connection:
-            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {WIDE}; FETCH 1 FROM c")
-            sleeper.pause()
-            with contextlib.suppress(TimeoutError):
-                wait_until(lambda: run(cluster, failed), "it to be given up", 30)
-            sleeper.resume()
-            assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
-=======
+
+
+def test_p27_a_query_through_a_gateway_outlives_a_pause_of_its_coordinator(tmp_path):
+    failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
     with (
         small_cluster(tmp_path, coordinators=2, gateways=1) as cluster,
         contextlib.closing(RemoteCluster(cluster.addresses["gateway"]).connect()) as connection,
@@ -94,7 +82,6 @@ def test_p27_so_does_a_write(tmp_path):
             wait_until(lambda: run(cluster, failed), "it to be given up", 30)
         sleeper.resume()
         assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
->>>>>>> growth
 
 
 def test_c27_the_median_of_one_large_group_spills(tmp_path):

@@ -73,7 +73,16 @@ def test_q17_no_offset_of_a_range_reaches_the_nulls(servers, key, order):
     agree(servers, key, [f"sum(v) {window}" for window in windows])
 
 
-<<<<<<< main
+def test_many_frames_over_wide_spilled_rows_do_not_run_out_of_memory(servers):
+    ours, _ = servers
+    windows = [f"OVER (ORDER BY k RANGE {frame})" for frame in frames(KEYS["timestamp"][1:])]
+    calls = [f"{call}(v) {window}" for window in windows for call in ("sum", "count", "bit_xor")]
+    agree(servers, "timestamp", calls)
+    latest = "SELECT max(query_id) FROM system.queries WHERE sql LIKE 'SELECT i, ascii%'"
+    reasons = f"SELECT reason FROM system.query_discards WHERE query_id = ({latest})"
+    assert ours.execute(reasons).fetchall() == []
+
+
 #: The allocator's background threads lose their cores while they give pages back.
 SLOW_PURGES = r"""
 #define _GNU_SOURCE
@@ -111,17 +120,6 @@ def test_n47_a_slow_purge_fails_no_query_that_fits(servers, tmp_path):
         for _ in range(3):
             assert results(ours, "timestamp", calls, spills=True) == expected
         assert cluster.workers[0].peak_memory_bytes <= 192 << 20
-||||||| base
-=======
-def test_many_frames_over_wide_spilled_rows_do_not_run_out_of_memory(servers):
-    ours, _ = servers
-    windows = [f"OVER (ORDER BY k RANGE {frame})" for frame in frames(KEYS["timestamp"][1:])]
-    calls = [f"{call}(v) {window}" for window in windows for call in ("sum", "count", "bit_xor")]
-    agree(servers, "timestamp", calls)
-    latest = "SELECT max(query_id) FROM system.queries WHERE sql LIKE 'SELECT i, ascii%'"
-    reasons = f"SELECT reason FROM system.query_discards WHERE query_id = ({latest})"
-    assert ours.execute(reasons).fetchall() == []
->>>>>>> growth
 
 
 @pytest.mark.parametrize(

@@ -143,16 +143,7 @@ FIRST_USES = [
 
 
 @pytest.mark.parametrize("first", FIRST_USES)
-<<<<<<< main
 def test_n6_any_first_use_decides_the_type_of_text(referee, ours, agree, first):
-||||||| base
-@known_issue(
-    "a few first uses do not decide which type of text a parameter is beside a char(n)",
-    fails_with="AssertionError",
-)
-=======
-def test_any_first_use_decides_the_type_of_text(referee, ours, agree, first):
->>>>>>> growth
     sql = f"SELECT ({first}) IS NULL, c = $1, v = $1, $1 || '|' FROM codes ORDER BY c"
     for value in ("a ", "a"):
         assert answers(ours, sql, [value.encode()]) == answers(referee, sql, [value.encode()])
@@ -169,13 +160,7 @@ def test_any_first_use_decides_the_type_of_text(referee, ours, agree, first):
         ("c IN (SELECT $1 UNION SELECT c FROM codes) AND v = $1", "a"),
     ],
 )
-<<<<<<< main
 def test_n6_a_first_use_decides_for_the_rest_of_its_condition(agree, condition, value):
-||||||| base
-def test_any_first_use_decides_the_type_of_text(agree, condition, value):
-=======
-def test_a_first_use_decides_for_the_rest_of_its_condition(agree, condition, value):
->>>>>>> growth
     agree(f"PREPARE asked AS SELECT v FROM codes WHERE {condition}; EXECUTE asked ('{value}')")
 
 
