@@ -99,17 +99,12 @@ impl Folder {
         let last_commit = Mutex::new(LastCommit::read(&path, worker)?);
         let (copies, fence) = (Mutex::default(), rand::random::<u64>().into());
         let replica = ReplicaFile::new(dir, budget.clone());
-<<<<<<< main
         let absence = Mutex::new(Absence::at_start());
-        let folder =
-            Self { disk, replica, absence, path, budget, copies, last_commit, fence, _lock: lock };
-||||||| base
-        let folder = Self { disk, replica, path, budget, copies, last_commit, fence, _lock: lock };
-=======
         let listed_at = Mutex::new(Instant::now());
         let folder = Self {
             disk,
             replica,
+            absence,
             path,
             budget,
             copies,
@@ -118,7 +113,6 @@ impl Folder {
             fence,
             _lock: lock,
         };
->>>>>>> growth
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.
         let above = std::path::absolute(dir)?;
@@ -128,7 +122,6 @@ impl Folder {
         Ok(folder)
     }
 
-<<<<<<< main
     /// For a disk that has been emptied under the running worker.
     fn lay_out_again(&self) -> io::Result<()> {
         // The tables may be on a disk of their own, and must not fail with the other.
@@ -136,12 +129,7 @@ impl Folder {
         self.lay_out()
     }
 
-    /// Makes all but the copies.
-||||||| base
-    /// Makes all but the copies, also if the disk has been emptied under the running worker.
-=======
-    /// Makes all but the copies, and finds those, also if the disk has been emptied under the running worker.
->>>>>>> growth
+    /// Makes all but the copies, and finds those.
     fn lay_out(&self) -> io::Result<()> {
         fs::create_dir_all(self.path.join(DRAFTS))?;
         self.overwrite(IDENTITY, &format!("{}\n", self.disk))?;
@@ -408,15 +396,10 @@ impl Folder {
         let disk = self.path.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
         let free = disk.map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
         let room = self.budget.room_to_keep().min(Bytes(free));
-<<<<<<< main
-        let aside = list(&self.path.join(SET_ASIDE)).unwrap_or_default().into_iter();
-        let set_aside = aside.map(|(id, _)| id).filter(|id| !found.contains_key(id)).collect();
-        Ok(Inventory { serial, replica: self.describe_replica()?, room, copies, set_aside })
-||||||| base
-        Ok(Inventory { serial, replica: self.describe_replica()?, room, copies })
-=======
-        Ok(Inventory { serial, replica: self.describe_replica()?, room, ..copies })
->>>>>>> growth
+        let mut set_aside = list(&self.path.join(SET_ASIDE)).unwrap_or_default();
+        set_aside.retain(|&(id, _)| self.health(id).is_none());
+        let set_aside = set_aside.into_iter().map(|(id, _)| id).collect();
+        Ok(Inventory { serial, replica: self.describe_replica()?, room, set_aside, ..copies })
     }
 
     /// Does nothing if another inventory has been fenced since the one with this serial number.
@@ -438,11 +421,13 @@ impl Folder {
 
     pub fn take_back(&self, files: &[FileId]) -> io::Result<()> {
         for &id in files {
-            let _names = self.copies.lock();
+            let names = self.copies.lock();
             if !self.place(id).try_exists()? {
                 absent_is_fine(fs::rename(self.place_aside(id), self.place(id)))?;
                 tracing::info!(%id, "took back a file that was set aside");
             }
+            drop(names);
+            drop(self.look_at(id));
         }
         Ok(())
     }
@@ -537,6 +522,20 @@ mod tests {
         assert_eq!(found.absent, [id(2)]);
         let digest = |part, health| pivotwell_protocol::copy_digest(id(part), Bytes(0), health);
         assert_eq!(found.digest, digest(1, Health::Good).wrapping_add(digest(3, Health::Damaged)));
+    }
+
+    #[test]
+    fn a_file_that_is_taken_back_counts_before_the_folder_is_next_listed() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), FileId::default());
+        let folder = open(dir.path());
+        let unlisted = || folder.inventory(false, InventoryScope::Of(Vec::new())).unwrap();
+        folder.admit(folder.incoming().unwrap(), id).unwrap();
+        let before = unlisted();
+        folder.remove(before.serial, &[], &[id]).unwrap();
+        assert_eq!((unlisted().set_aside, unlisted().digest), ([id].into(), 0));
+
+        folder.take_back(&[id]).unwrap();
+        assert_eq!((unlisted().set_aside, unlisted().digest), ([].into(), before.digest));
     }
 
     #[test]

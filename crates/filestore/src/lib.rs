@@ -40,13 +40,9 @@ use tokio::runtime::Handle;
 
 use crate::folder::Folder;
 pub use crate::folder::stored_bytes;
-<<<<<<< main
 use crate::hangs::HangDetector;
-||||||| base
-=======
 pub use crate::reader::QueryReader;
 use crate::recent_reads::RecentReads;
->>>>>>> growth
 pub use crate::throttle::Busy;
 use crate::throttle::Throttle;
 
@@ -88,16 +84,18 @@ impl FileStore {
         let folder = Folder::open(dir, worker, budget).map_err(unusable)?;
         let throttle = Arc::new(Throttle::new(background_rate));
         let (run, unanswered) = (rand::random(), Mutex::default());
-<<<<<<< main
         let hangs = HangDetector::start(&network);
-        let shared = Arc::new(Shared { folder, hangs, run, peers, network, throttle, unanswered });
-||||||| base
-        let shared = Arc::new(Shared { folder, run, peers, network, throttle, unanswered });
-=======
         let recent_reads = RecentReads::new(cache_bytes);
-        let shared =
-            Arc::new(Shared { folder, run, peers, network, throttle, unanswered, recent_reads });
->>>>>>> growth
+        let shared = Arc::new(Shared {
+            folder,
+            hangs,
+            run,
+            peers,
+            network,
+            throttle,
+            unanswered,
+            recent_reads,
+        });
         scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
         Ok(Self(shared))
     }

@@ -53,7 +53,6 @@ impl FileService for FileStore {
             FileRequest::DescribeReplica => {
                 self.reply(|folder| folder.describe_replica().map(FileReply::Replica))
             }
-<<<<<<< main
             FileRequest::RecallReplica => {
                 self.reply(|folder| Ok(FileReply::Replica(folder.recall_replica())))
             }
@@ -63,16 +62,9 @@ impl FileService for FileStore {
             FileRequest::SetReplicaAside => {
                 self.reply(|folder| folder.set_replica_aside().map(|()| FileReply::Done))
             }
-            FileRequest::Inventory { fence } => {
-                self.0.folder.absence.lock().note_question();
-                self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
-||||||| base
-            FileRequest::Inventory { fence } => {
-                self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
-=======
             FileRequest::Inventory { fence, scope } => {
+                self.0.folder.absence.lock().note_question();
                 self.reply(move |folder| folder.inventory(fence, scope).map(FileReply::Inventory))
->>>>>>> growth
             }
             FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {
                 folder.remove(inventory, &delete, &set_aside).map(|()| FileReply::Done)

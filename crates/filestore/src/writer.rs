@@ -138,7 +138,6 @@ impl Pending {
 }
 
 impl Table {
-<<<<<<< main
     fn can_do_without_this_disk(&self) -> bool {
         self.disks.iter().filter(|it| it.disk != self.own.disk).count() >= self.target.copies
     }
@@ -153,16 +152,9 @@ impl Table {
     }
 
     async fn publish(&self, pending: Pending) -> Result<File> {
-        let id = FileId { write: self.target.write, part: rand::random() };
-||||||| base
-    async fn publish(self, incoming: Incoming) -> Result<File> {
-        let id = FileId { write: self.target.write, part: rand::random() };
-=======
-    async fn publish(self, incoming: Incoming) -> Result<File> {
         let random = rand::random();
         let id = FileId::new(self.target.write, self.site.prefix, random);
         let turn = self.site.prefix.map_or(random as usize, |_| id.turn());
->>>>>>> growth
         let mut provisional = Provisional { store: self.store.clone(), id: Some(id) };
         let sealing = self.store.on_disk(move |folder| {
             let incoming = pending.write_to(folder)?;

@@ -15,12 +15,8 @@
 mod agenda;
 mod discrepancies;
 mod epochs;
-<<<<<<< main
-mod history;
-||||||| base
-=======
 mod file_index;
->>>>>>> growth
+mod history;
 mod merging;
 mod proof;
 mod replica_set;
@@ -33,18 +29,10 @@ mod tests;
 pub use agenda::Agenda;
 pub use discrepancies::Discrepancies;
 pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
-<<<<<<< main
-pub use history::{History, Standing, Witness};
-pub use merging::{last_to_merge, to_merge};
-pub use proof::{Evidence, LocalRecord, Origin, Report, Verdict, judge, renews};
-||||||| base
-pub use merging::to_merge;
-pub use proof::{Evidence, LocalRecord, Report, Verdict, judge};
-=======
 pub use file_index::{FileIndex, FileTotals, Placement, PlacementGroup, StoredFile};
-pub use merging::{SmallFiles, to_merge};
-pub use proof::{Evidence, LocalRecord, Report, Verdict, judge};
->>>>>>> growth
+pub use history::{History, Standing, Witness};
+pub use merging::{SmallFiles, last_to_merge, to_merge};
+pub use proof::{Evidence, LocalRecord, Origin, Report, Verdict, judge, renews};
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};
 pub use retirement::last_holders;
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};

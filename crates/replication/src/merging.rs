@@ -12,20 +12,6 @@ const ENOUGH_BYTES: Bytes = Bytes::mib(1);
 const GROWTH: u64 = 8;
 const MOST_AT_ONCE: usize = 128;
 
-<<<<<<< main
-/// The files of one table that are to become one. It may be none.
-pub fn to_merge(files: impl Iterator<Item = (FileId, Rows, Bytes)>) -> Vec<FileId> {
-    let mut by_size = BTreeMap::<u32, Vec<FileId>>::new();
-    for (id, rows, _) in files.filter(is_small) {
-        by_size.entry(rows.0.max(1).ilog(GROWTH)).or_default().push(id);
-||||||| base
-/// The files of one table that are to become one. It may be none.
-pub fn to_merge(files: impl Iterator<Item = (FileId, Rows, Bytes)>) -> Vec<FileId> {
-    let mut by_size = BTreeMap::<u32, Vec<FileId>>::new();
-    for (id, rows, _) in files.filter(|&(_, rows, size)| rows < ENOUGH_ROWS && size < ENOUGH_BYTES)
-    {
-        by_size.entry(rows.0.max(1).ilog(GROWTH)).or_default().push(id);
-=======
 /// The small files of one table, by their class of size and then in the table's order.
 #[derive(Clone, Debug, Default)]
 pub struct SmallFiles(OrdMap<u32, OrdMap<FileKey, FileId>>);
@@ -33,7 +19,7 @@ pub struct SmallFiles(OrdMap<u32, OrdMap<FileKey, FileId>>);
 impl SmallFiles {
     /// Does nothing if the file is large enough.
     pub fn insert(&mut self, key: FileKey, id: FileId, rows: Rows, size: Bytes) {
-        if rows < ENOUGH_ROWS && size < ENOUGH_BYTES {
+        if is_small(rows, size) {
             self.0.entry(class_of(rows)).or_default().insert(key, id);
         }
     }
@@ -57,7 +43,6 @@ impl SmallFiles {
                 std::iter::repeat_with(move || Vec::from_iter(files.by_ref().take(MOST_AT_ONCE)));
             groups.take_while(|group| group.len() >= GROWTH as usize)
         })
->>>>>>> growth
     }
 }
 
@@ -77,11 +62,11 @@ pub fn to_merge(files: impl Iterator<Item = (FileId, Rows, Bytes)>) -> Vec<FileI
 /// The same among a transaction's own files, whose rows are numbered by their order. The merged file
 /// comes last, so only the last files can become one.
 pub fn last_to_merge(files: &[(FileId, Rows, Bytes)]) -> Vec<FileId> {
-    let last = files.rsplit(|it| !is_small(it)).next().unwrap_or_default();
+    let last = files.rsplit(|&(_, rows, size)| !is_small(rows, size)).next().unwrap_or_default();
     let first = to_merge(last.iter().copied()).first().copied();
     last.iter().map(|it| it.0).skip_while(|id| Some(*id) != first).collect()
 }
 
-fn is_small(&(_, rows, size): &(FileId, Rows, Bytes)) -> bool {
+fn is_small(rows: Rows, size: Bytes) -> bool {
     rows < ENOUGH_ROWS && size < ENOUGH_BYTES
 }

@@ -3,13 +3,16 @@
 //! A copy that is called damaged is off the list, and may yet be whole: its disk may have refused
 //! reads for a moment. Even a damaged one may have the only good blocks.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use pivotwell_protocol::{DiskId, Health};
 
 use crate::{Presence, Survey};
 
 /// The disks that have, or may have, a copy of a file of which no disk that stays has a good one.
+///
+/// A file that the survey has not looked at may be such a file. Of the disks that are present, only those
+/// that are listed have a copy of it, since an unlisted copy puts its file on the [agenda](crate::Agenda).
 pub fn last_holders(survey: &Survey<'_>) -> BTreeSet<DiskId> {
     let (mut found, mut absent) = (HashMap::<_, Vec<_>>::new(), Vec::new());
     for (&disk, state) in survey.disks {
@@ -30,6 +33,16 @@ pub fn last_holders(survey: &Survey<'_>) -> BTreeSet<DiskId> {
             holders.extend(if file.holders.is_empty() { &absent } else { file.holders });
         }
     }
+    let surveyed: HashSet<_> = survey.files.iter().map(|file| file.id).collect();
+    for (placement, group) in survey.index.groups() {
+        if group.files_from(0).any(|id| !surveyed.contains(&id)) {
+            holders.extend(if placement.holders.is_empty() {
+                &absent[..]
+            } else {
+                &placement.holders
+            });
+        }
+    }
     holders
 }
 
@@ -38,7 +51,7 @@ mod tests {
     use pivotwell_protocol::{Bytes, FileId, Inventory};
 
     use super::*;
-    use crate::{DiskState, FileState};
+    use crate::{DiskState, FileIndex, FileState};
 
     /// Of one file on two disks, of which the first is retiring.
     fn last_holders_of(listed: &[u64], disks: [Presence; 2]) -> Vec<u64> {
@@ -49,7 +62,8 @@ mod tests {
         let holders = &Vec::from_iter(listed.iter().copied().map(DiskId));
         let files = &[FileState { id, size, copies: 1, holders, tended: true, released: true }];
         let disks = &(0..).zip(disks).map(state).collect();
-        let survey = Survey { disks, files, underway: &BTreeSet::new() };
+        let survey =
+            Survey { index: &FileIndex::default(), disks, files, underway: &BTreeSet::new() };
         last_holders(&survey).into_iter().map(|disk| disk.0).collect()
     }
 

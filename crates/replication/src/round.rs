@@ -345,16 +345,7 @@ impl<'a> Round<'a> {
             return;
         }
         if copies.found.len().max(copies.listed.len()) == file.copies {
-            // Where the large files cannot even the disks out, all strays would leave the rows of their keys.
-            let stored = self.survey.index.get(file.id);
-            let stays_put = stored.is_some_and(|it| it.entry.record.strays_of.is_some())
-                && !self.is_crowded(&copies.listed, file.copies);
-            if !stays_put
-                && let Some((from, to)) = self.useful_move(&copies.listed, file.copies, file.size.0)
-            {
-                self.begin(copies.position, from, to);
-            }
-            return;
+            return self.rebalance(copies);
         }
         let doubtful = self.firm(copies).find(|&disk| copies.health(disk) != Some(Health::Good));
         match doubtful {
@@ -364,6 +355,19 @@ impl<'a> Round<'a> {
             }
             None if copies.listed.len() == file.copies => self.rebalance(copies),
             None => {}
+        }
+    }
+
+    fn rebalance(&mut self, copies: &Copies) {
+        let file = &self.survey.files[copies.position];
+        // Where the large files cannot even the disks out, all strays would leave the rows of their keys.
+        let stored = self.survey.index.get(file.id);
+        let stays_put = stored.is_some_and(|it| it.entry.record.strays_of.is_some())
+            && !self.is_crowded(&copies.listed, file.copies);
+        if !stays_put
+            && let Some((from, to)) = self.useful_move(&copies.listed, file.copies, file.size.0)
+        {
+            self.begin(copies.position, from, to);
         }
     }
 
@@ -385,49 +389,11 @@ impl<'a> Round<'a> {
         let margin = self.percent_of_mean(IMBALANCE_PERCENT);
         let least = self.targets.first().map_or(u64::MAX, |&(bytes, _)| bytes);
         let can_give = |disk| self.bytes(disk) > self.mean_bytes.min(least.saturating_add(margin));
-<<<<<<< main
-        let Some(source) = fullest.filter(|&disk| is_crowded || can_give(disk)) else { return };
-||||||| base
-        let can_give =
-            |disk| self.bytes(disk) > self.mean_bytes.min(least.saturating_add(2 * margin));
-        let Some(source) = fullest.filter(|&disk| is_crowded || can_give(disk)) else { return };
-=======
         let source = fullest.filter(|&disk| is_crowded || can_give(disk))?;
->>>>>>> growth
         let apart = is_crowded || !is_doubled(&source);
-<<<<<<< main
-        let Some(target) = self.emptiest(self.neighbours(copies, &others(source), apart)) else {
-            return;
-        };
-        if is_crowded || self.evens_out(self.bytes(source), self.bytes(target), size) {
-            self.begin(copies.position, source, target);
-        }
-||||||| base
-        let Some(target) = self.emptiest(self.neighbours(copies, &others(source), apart)) else {
-            return;
-        };
-        let (from, to) = (self.bytes(source), self.bytes(target));
-        let uneven = from > self.mean_bytes + margin || to + margin < self.mean_bytes;
-        if is_crowded || uneven && to + 2 * size <= from {
-            self.begin(copies.position, source, target);
-        }
-=======
         let target = self.emptiest(self.neighbours(listed, size, &others(source), apart))?;
         let evens_out = self.evens_out(self.bytes(source), self.bytes(target), size);
         (is_crowded || evens_out).then_some((source, target))
-    }
-
-    fn percent_of_mean(&self, percent: u64) -> u64 {
-        self.mean_bytes * percent / 100
-    }
-
-    /// Whether a file should move between disks that hold `from` and `to` bytes. The rule is the same
-    /// if the copy is there already, since each relisting is a commit that a takeover must undo.
-    fn evens_out(&self, from: u64, to: u64, size: u64) -> bool {
-        let margin = self.percent_of_mean(IMBALANCE_PERCENT);
-        let uneven = from > self.mean_bytes + margin || to + margin < self.mean_bytes;
-        uneven && to + (2 * size).max(self.percent_of_mean(DIFFERENCE_PERCENT)) <= from
->>>>>>> growth
     }
 
     fn percent_of_mean(&self, percent: u64) -> u64 {

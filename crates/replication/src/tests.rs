@@ -1,13 +1,8 @@
 //! The keeper against make-believe disks, which do at once whatever it says.
 
-<<<<<<< main
-mod small_files;
-||||||| base
-=======
 mod by_changes;
 mod small_files;
 mod stripes;
->>>>>>> growth
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
