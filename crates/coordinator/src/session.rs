@@ -61,14 +61,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, SchemaRef};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-<<<<<<< main
-use pivotwell_protocol::{Error, Identity, Result};
-||||||| base
-use pivotwell_protocol::{Error, Identity, Result, SqlState};
-=======
 use pivotwell_catalog::Actor;
-use pivotwell_protocol::{Error, Identity, Result, SqlState};
->>>>>>> growth
+use pivotwell_protocol::{Error, Identity, Result};
 
 pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
 use answer::text_schema;
@@ -93,26 +87,12 @@ pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 pub use saved::{CommitOutcome, SavedSession, may_have_taken_effect};
 use statement::Command;
 pub use statement::Statement;
-<<<<<<< main
-pub use transaction::{Aside, Remains, lost_transaction, needs_session_token};
-||||||| base
-=======
 use temporary::TemporarySchema;
->>>>>>> growth
+pub use transaction::{Aside, Remains, lost_in_a_move, lost_transaction, needs_session_token};
 use transaction::{Provisional, Transaction};
-<<<<<<< main
-use variables::Variables;
-pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
-||||||| base
-pub use transaction::{Remains, lost_transaction, needs_session_token};
-use variables::Variables;
-pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
-=======
-pub use transaction::{Remains, lost_in_a_move, lost_transaction, needs_session_token};
 pub use upload::{PART_BYTES, Part, RecordCutter, TextRows};
-pub use variables::{ArrowNumeric, JDBC_CONVERSIONS, JDBC_WRITES, is_variable};
+pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
 use variables::{HAS_TEMPORARY, ROLE, Variables};
->>>>>>> growth
 pub use view_upgrade::upgrade_views;
 use writes::Unrecorded;
 
@@ -232,14 +212,8 @@ impl Session {
             activity,
             account,
             _connection,
-<<<<<<< main
             admission: engine.logins.admission(),
-||||||| base
-            admission: engine.logins.admission(&identity),
-=======
-            admission: engine.logins.admission(&identity),
             temporary_schema: engine.temporary_schemas.reserve(engine.peers.own_id()),
->>>>>>> growth
             engine,
             identity,
             interrupt,
@@ -344,28 +318,18 @@ impl Session {
     ) -> Result<Description> {
         self.activity.note_statement(&statement.text);
         self.check_usable(Some(statement))?;
-<<<<<<< main
         loop {
             let proof = self.await_catalog(statement).await?;
             let description = self.describe_by_catalog(statement, declared.clone()).await;
+            if description.as_ref().is_err_and(is_rows_sorted) {
+                self.follow_sorted_rows().await?;
+                continue;
+            }
             let checked = self.check_catalog(statement, proof).await;
             if checked != Err(pivotwell_catalog::unproven()) {
                 return checked.and(description);
             }
         }
-||||||| base
-        let proof = self.await_catalog(statement).await?;
-        let description = self.describe_by_catalog(statement, declared).await;
-        self.check_catalog(statement, proof).await.and(description)
-=======
-        let proof = self.await_catalog(statement).await?;
-        let mut description = self.describe_by_catalog(statement, declared.clone()).await;
-        while description.as_ref().is_err_and(is_rows_sorted) {
-            self.follow_sorted_rows().await?;
-            description = self.describe_by_catalog(statement, declared.clone()).await;
-        }
-        self.check_catalog(statement, proof).await.and(description)
->>>>>>> growth
     }
 
     async fn describe_by_catalog(
@@ -428,10 +392,6 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         self.activity.note_statement(&statement.text);
-<<<<<<< main
-        let earlier_effects = self.take_effects();
-||||||| base
-=======
         // A cursor that outlives its transaction is work that has begun. So is a round of an upload.
         if self.transaction.is_none()
             && statement.cursor().is_none()
@@ -439,9 +399,11 @@ impl Session {
         {
             self.engine.peers.check_takes_work()?;
         }
->>>>>>> growth
+        let earlier_effects = self.take_effects();
         let mut outcome = self.run_and_commit(statement, parameters, is_last).await;
-<<<<<<< main
+        if let Ok(Outcome::Done(Done { returned: Some(answer), .. })) = outcome {
+            outcome = Ok(Outcome::Rows(*answer));
+        }
         if self.has_effects {
             outcome = outcome.map_err(Error::after_effect);
             // It is too late for a cancel or a timeout to fail the rows that report on it.
@@ -450,20 +412,6 @@ impl Session {
             }
         }
         self.has_effects |= earlier_effects || outcome.as_ref().is_err_and(Error::is_in_doubt);
-||||||| base
-        self.has_effects |= match &outcome {
-            Ok(_) => statement.command.acts_at_once(),
-            Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
-        };
-=======
-        if let Ok(Outcome::Done(Done { returned: Some(answer), .. })) = outcome {
-            outcome = Ok(Outcome::Rows(*answer));
-        }
-        self.has_effects |= match &outcome {
-            Ok(_) => statement.command.acts_at_once(),
-            Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
-        };
->>>>>>> growth
         match &mut outcome {
             Ok(Outcome::Rows(answer)) => answer.tie_to(self.origin()),
             Ok(Outcome::Done(_)) => {}
@@ -486,18 +434,12 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         let proof = self.await_catalog(statement).await?;
-<<<<<<< main
         let mut outcome = self.run_by_catalog(statement, parameters, proof).await;
         if outcome.is_ok() && statement.command.acts_at_once() {
             self.has_effects = true;
             return outcome;
-||||||| base
-        let mut outcome = self.run_by_catalog(statement, parameters).await;
-=======
-        let mut outcome = self.run_by_catalog(statement, parameters).await;
-        if outcome.is_ok() && statement.is_transactional_write() {
+        } else if outcome.is_ok() && statement.is_transactional_write() {
             outcome = self.note_temporary_relations().and(outcome);
->>>>>>> growth
         }
         let checked = self.check_catalog(statement, proof).await;
         if let (Err(error), Ok(Outcome::Rows(answer))) = (&checked, &mut outcome) {

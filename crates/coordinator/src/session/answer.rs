@@ -177,21 +177,15 @@ impl Answer {
 
     /// Computes all of its rows now, so that no error of its query comes later. They wait in the
     /// `spool`, and may take so much `room`. No other coordinator can go on with the new answer.
-<<<<<<< main
     pub(super) async fn computed<Checking: Future<Output = Result<()>>>(
         mut self,
         spool: Spool,
         room: Bytes,
         check: impl Fn(RecordBatch) -> Checking,
     ) -> Result<Self> {
-||||||| base
-    pub(super) async fn computed(mut self, spool: Spool, room: Bytes) -> Result<Self> {
-=======
-    pub(super) async fn computed(mut self, spool: Spool, room: Bytes) -> Result<Self> {
         if matches!(self.verb, Verb::Change(_)) {
             return Ok(self);
         }
->>>>>>> growth
         let mut whole = WholeAnswer::new(spool);
         let computing = async {
             while let Some(batch) = self.next(u64::MAX).await? {

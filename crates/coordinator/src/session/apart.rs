@@ -100,10 +100,6 @@ impl Session {
         self.is_stateless = is_stateless;
     }
 
-    pub fn allows_jdbc_conversions(&self) -> bool {
-        self.variables.allows_jdbc_conversions()
-    }
-
     pub fn allows_jdbc_writes(&self) -> bool {
         self.variables.allows_jdbc_writes()
     }
@@ -155,12 +151,14 @@ impl Engine {
                     }
                     _ => continue,
                 };
-                let primary_key = layout.and_then(|Layout { constraints, .. }| {
-                    constraints.keys.get(constraints.primary? as usize).cloned()
+                let key = layout.and_then(|Layout { constraints, .. }| {
+                    let at = constraints.primary? as usize;
+                    let name = constraints.key_names.get(at).cloned().flatten();
+                    Some((constraints.keys.get(at)?.clone(), name))
                 });
-                let (schema, name, primary_key) =
-                    (full.schema, full.name, primary_key.unwrap_or_default());
-                relations.push(Relation { schema, name, is_view, columns, primary_key });
+                let (schema, name, (primary_key, key_name)) =
+                    (full.schema, full.name, key.unwrap_or_default());
+                relations.push(Relation { schema, name, is_view, columns, primary_key, key_name });
             }
             let schemas = directory
                 .visible_schemas(&who)
@@ -172,49 +170,6 @@ impl Engine {
                     let Some(table) = system.table(&name).await.map_err(to_error)? else {
                         continue;
                     };
-<<<<<<< main
-                    let (is_view, columns) =
-                        (table.table_type() == TableType::View, table.schema());
-                    let stored = tables.catalog().table(&name).filter(|_| schema == SCHEMA);
-                    let layout = stored.map(|it| tables.catalog().layout(&it)).transpose()?;
-                    let key = layout.flatten().and_then(|Layout { constraints, .. }| {
-                        let at = constraints.primary? as usize;
-                        Some((
-                            constraints.keys.get(at)?.clone(),
-                            constraints.key_names.get(at).cloned().flatten(),
-                        ))
-                    });
-                    let (schema, (primary_key, key_name)) =
-                        (schema.clone(), key.unwrap_or_default());
-                    relations.push(Relation {
-                        schema,
-                        name,
-                        is_view,
-                        columns,
-                        primary_key,
-                        key_name,
-                    });
-                }
-            }
-            for (name, SentSchema(columns)) in views {
-                if users.may_read(&reader, &name) {
-||||||| base
-                    let (is_view, columns) =
-                        (table.table_type() == TableType::View, table.schema());
-                    let stored = tables.catalog().table(&name).filter(|_| schema == SCHEMA);
-                    let layout = stored.map(|it| tables.catalog().layout(&it)).transpose()?;
-                    let primary_key =
-                        layout.flatten().and_then(|Layout { constraints, .. }| {
-                            constraints.keys.get(constraints.primary? as usize).cloned()
-                        });
-                    let (schema, primary_key) = (schema.clone(), primary_key.unwrap_or_default());
-                    relations.push(Relation { schema, name, is_view, columns, primary_key });
-                }
-            }
-            for (name, SentSchema(columns)) in views {
-                if users.may_read(&reader, &name) {
-=======
->>>>>>> growth
                     relations.push(Relation {
                         schema: SYSTEM.into(),
                         name,

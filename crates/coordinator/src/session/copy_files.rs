@@ -5,17 +5,9 @@ use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::folded;
-<<<<<<< main
-use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
-use pivotwell_sql::tables::{Options, extension};
-||||||| base
-use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
-use pivotwell_sql::tables::Options;
-=======
 use pivotwell_formats::csv::has_single_bytes;
 use pivotwell_protocol::{Csv, Error, File, Format, Result, SqlState};
-use pivotwell_sql::tables::{ForcedColumns, Options};
->>>>>>> growth
+use pivotwell_sql::tables::{ForcedColumns, Options, extension};
 use serde::{Deserialize, Serialize};
 
 use super::Statement;
@@ -135,29 +127,6 @@ fn location(parser: &mut Parser) -> Result<String> {
                  every node sees.",
             ))
         }
-<<<<<<< main
-    };
-    let stored_as =
-        parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
-    let mut force_null = Vec::new();
-    let mut options = Options::new(options(parser, &mut force_null)?);
-    let has_header = stored_as.is_some();
-    let format = stored_as.or_else(|| options.take("format"));
-    let format = format.unwrap_or_else(|| options.format_by_extension(&location)).to_lowercase();
-    let format = match &*format {
-        "csv" => Format::Csv(options.csv(has_header)?),
-||||||| base
-    };
-    let stored_as =
-        parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
-    let mut force_null = Vec::new();
-    let mut options = Options::new(options(parser, &mut force_null)?);
-    let has_header = stored_as.is_some();
-    let format = stored_as.or_else(|| options.take("format"));
-    let format = format.as_deref().or(extension(&location)).unwrap_or("parquet").to_lowercase();
-    let format = match &*format {
-        "csv" => Format::Csv(options.csv(has_header)?),
-=======
     }
 }
 
@@ -169,7 +138,6 @@ fn format_of_files(parser: &mut Parser, location: &str) -> Result<(Format, Force
     let name = given.format.take().unwrap_or(by_name.unwrap_or("parquet").into());
     let format = match &*name {
         "csv" | "tsv" | "text" => Format::Csv(given.dialect(&name)?),
->>>>>>> growth
         "parquet" | "parq" | "pq" => Format::default(),
         other => {
             let message = format!("COPY format \"{other}\" is not supported for files");

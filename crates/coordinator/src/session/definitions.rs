@@ -17,17 +17,6 @@ impl Session {
             surveyor.survey_external(statement.syntax()?, &actor).await
         });
         let surveyed = surveying.await?;
-<<<<<<< main
-        let defining = async move {
-            match statement.syntax()? {
-                Parsed::Statement(change) => change_table(&tables, &change).await,
-                _ => tables.create_external(surveyed).await.map(|()| "CREATE TABLE"),
-||||||| base
-        let defining = async move {
-            match statement.syntax()? {
-                Parsed::Statement(change) => drop_or_alter(&tables, &change).await,
-                _ => tables.create_external(surveyed).await.map(|()| "CREATE TABLE"),
-=======
         let creating = async move { tables.create_external(surveyed).await };
         self.engine.threads.finish(creating).await.map(|()| "CREATE TABLE")
     }
@@ -41,7 +30,6 @@ impl Session {
                     tables.alter(alter, &actor).await
                 }
                 _ => Err(Error::internal("a statement alters no table")),
->>>>>>> growth
             }
         };
         self.engine.threads.finish(altering).await.map(|()| "ALTER TABLE")
@@ -59,55 +47,8 @@ impl Session {
                 _ => Err(Error::internal("a statement analyzes no table")),
             }
         });
-<<<<<<< main
-        let analyze = &analyze.await?;
-        let run = async |sql: String| self.rows_of(&sql, &statement.text).await;
-        self.tables().analyze(analyze, run).await.map(|()| "ANALYZE")
-    }
-}
-
-async fn change_table(tables: &Tables, statement: &ast::Statement) -> Result<&'static str> {
-    match statement {
-        ast::Statement::CreateIndex(index) => tables.check_index(index).map(|()| "CREATE INDEX"),
-        ast::Statement::Drop { names, if_exists, cascade, restrict, .. } => {
-            let catalog = tables.catalog();
-            let existing = names.iter().filter_map(|name| public_name(name).ok());
-            let existing: Vec<_> = existing.filter(|it| catalog.table(it).is_some()).collect();
-            let views = Dependents::of(*cascade, *restrict).to_drop(&existing, catalog)?;
-            tables.drop(names, *if_exists).await?;
-            if !views.is_empty() {
-                catalog.drop_views(&views, true)?;
-            }
-            Ok("DROP TABLE")
-        }
-        ast::Statement::AlterTable(alter) => tables.alter(alter).await.map(|()| "ALTER TABLE"),
-        _ => Err(Error::internal("a statement defines no table")),
-||||||| base
-        let analyze = &analyze.await?;
-        let run = async |sql: String| self.rows_of(&sql, &statement.text).await;
-        self.tables().analyze(analyze, run).await.map(|()| "ANALYZE")
-    }
-}
-
-async fn drop_or_alter(tables: &Tables, statement: &ast::Statement) -> Result<&'static str> {
-    match statement {
-        ast::Statement::Drop { names, if_exists, cascade, restrict, .. } => {
-            let catalog = tables.catalog();
-            let existing = names.iter().filter_map(|name| public_name(name).ok());
-            let existing: Vec<_> = existing.filter(|it| catalog.table(it).is_some()).collect();
-            let views = Dependents::of(*cascade, *restrict).to_drop(&existing, catalog)?;
-            tables.drop(names, *if_exists).await?;
-            if !views.is_empty() {
-                catalog.drop_views(&views, true)?;
-            }
-            Ok("DROP TABLE")
-        }
-        ast::Statement::AlterTable(alter) => tables.alter(alter).await.map(|()| "ALTER TABLE"),
-        _ => Err(Error::internal("a statement defines no table")),
-=======
         let (tables, columns) = resolving.await?;
         let run = async |sql: String| self.rows_of(&sql, &statement.text, None).await;
         self.tables().analyze(tables, &columns, run).await.map(|()| "ANALYZE")
->>>>>>> growth
     }
 }

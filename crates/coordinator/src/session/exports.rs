@@ -16,17 +16,9 @@ use itertools::Itertools;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_formats::storage::PartSizes;
 use pivotwell_formats::write::{Draft, Writer as FileWriter};
-<<<<<<< main
 use pivotwell_protocol::{
-    Error, File, FolderTarget, Identity, Result, Rows, SqlState, Target, Totals, WrittenFile,
+    Error, File, FolderTarget, Identity, Result, Rows, SqlState, Target, Totals,
 };
-||||||| base
-use pivotwell_protocol::{
-    Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
-};
-=======
-use pivotwell_protocol::{Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals};
->>>>>>> growth
 use pivotwell_runtime::batch::is_json;
 use pivotwell_runtime::numerics::Rounding;
 use pivotwell_snapshot::WrittenFile;
@@ -88,22 +80,17 @@ struct Exporter {
     /// Nobody waits for the statement any more.
     unwanted: CancellationToken,
     verdict: Verdict,
-<<<<<<< main
     proof: Option<Proof>,
     author: Identity,
     part_sizes: PartSizes,
-||||||| base
-=======
     /// Set if its client is behind a gateway.
     publication: Option<Publication>,
->>>>>>> growth
 }
 
 impl Session {
-<<<<<<< main
     /// Returns PostgreSQL's tag. It is published only if `proof` covers all that it has read.
     pub(super) async fn export(
-        &self,
+        &mut self,
         statement: &Statement,
         export: Export,
         proof: Option<Proof>,
@@ -117,19 +104,12 @@ impl Session {
     }
 
     async fn export_once(
-        &self,
+        &mut self,
         statement: &Statement,
         export: Export,
         proof: Option<Proof>,
         part_sizes: PartSizes,
     ) -> Result<String> {
-||||||| base
-    /// Returns PostgreSQL's tag.
-    pub(super) async fn export(&self, statement: &Statement, export: Export) -> Result<String> {
-=======
-    /// Returns PostgreSQL's tag.
-    pub(super) async fn export(&mut self, statement: &Statement, export: Export) -> Result<String> {
->>>>>>> growth
         let outlet = self.engine.tables.outlet(&export.location)?;
         export.check_extension()?;
         let writer = self.writer(statement).await?;
@@ -150,7 +130,6 @@ impl Session {
         let unwanted = CancellationToken::new();
         let _waiting = unwanted.clone().drop_guard();
         let (verdict, interrupt) = (Verdict::default(), writer.interrupt.clone());
-<<<<<<< main
         let exporter = Exporter {
             writer,
             export,
@@ -161,20 +140,7 @@ impl Session {
             proof,
             author: self.identity.clone(),
             part_sizes,
-||||||| base
-        let exporter =
-            Exporter { writer, export, schema, reservation, unwanted, verdict: verdict.clone() };
-=======
-        let publication = self.publication();
-        let exporter = Exporter {
-            writer,
-            export,
-            schema,
-            reservation,
-            unwanted,
-            verdict: verdict.clone(),
-            publication,
->>>>>>> growth
+            publication: self.publication(),
         };
         let mut running = std::pin::pin!(self.engine.threads.finish(exporter.run(rows, outlet)));
         let rows = match interrupt.guard(async { Ok((&mut running).await) }).await {
@@ -270,13 +236,7 @@ impl Exporter {
         let csv = self.export.csv.clone();
         let extension = if csv.is_some() { "csv" } else { "parquet" };
         let target = Target::Folder(FolderTarget { location: staging.outlet().location(), csv });
-<<<<<<< main
-        let rows = rows.writing(target, self.schema.clone(), false)?;
-||||||| base
-        let rows = rows.writing(target, self.schema.clone())?;
-=======
-        let rows = rows.writing(target, self.schema.clone(), None)?;
->>>>>>> growth
+        let rows = rows.writing(target, self.schema.clone(), None, false)?;
         let mut files = self.while_wanted(self.writer.files_of(rows, totals, |_| ())).await?;
         // Even with no rows, a reader must find the columns.
         if files.is_empty() {
@@ -291,7 +251,6 @@ impl Exporter {
 
     /// The history may have said already that it failed, or the catalog may have been an old one.
     async fn may_publish(&self) -> Result<()> {
-<<<<<<< main
         let Writer { engine, record, interrupt, .. } = &self.writer;
         let checking = async {
             record.begin_publishing().await?;
@@ -299,13 +258,8 @@ impl Exporter {
             let Some(proof) = self.proof else { return Ok(()) };
             engine.storage.check_proof(proof).await
         };
-        self.while_wanted(interrupt.guard(checking)).await
-||||||| base
-        self.while_wanted(self.writer.interrupt.guard(self.writer.record.check_owned())).await
-=======
-        self.while_wanted(self.writer.interrupt.guard(self.writer.record.check_owned())).await?;
+        self.while_wanted(interrupt.guard(checking)).await?;
         self.publication.as_ref().map_or(Ok(()), Publication::begin)
->>>>>>> growth
     }
 
     fn begin(&self, draft: Box<dyn Draft>) -> Result<FileWriter> {

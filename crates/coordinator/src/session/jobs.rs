@@ -105,17 +105,13 @@ pub struct SentWrite {
     pub layout: Layout,
     pub rows: Option<SentQuery>,
     pub if_not_exists: bool,
-<<<<<<< main
     /// Those that its query reads.
     pub views: Vec<String>,
-||||||| base
-=======
     /// Set if the rows are changes.
     pub modifying: Option<Modifying>,
     pub returning: Option<SentSchema>,
     /// In the place of `rows`, for an insert that is to be [gathered](super::gathering).
     pub computed: Option<SentBatch>,
->>>>>>> growth
 }
 
 /// See [`Change::Create`](pivotwell_catalog::Change::Create).

@@ -87,23 +87,10 @@ impl Engine {
         }
     }
 
-<<<<<<< main
-    fn merges(&self, known: HashMap<i64, u64>) -> Result<(Vec<Merge>, HashMap<i64, u64>)> {
-        let catalog = self.catalog();
-        let (manifests, mut merges, mut tidy) = (catalog.manifests()?, Vec::new(), HashMap::new());
-        for table in
-            catalog.tables().into_iter().filter(|it| it.definition.check_readable().is_ok())
-        {
-||||||| base
-    fn merges(&self, known: HashMap<i64, u64>) -> Result<(Vec<Merge>, HashMap<i64, u64>)> {
-        let catalog = self.catalog();
-        let (manifests, mut merges, mut tidy) = (catalog.manifests()?, Vec::new(), HashMap::new());
-        for table in catalog.tables() {
-=======
     fn claim(&self, choose: Choice, least: usize, sorts: bool) -> Result<Vec<Merge>> {
         let (manifests, mut merges) = (self.catalog().manifests()?, Vec::new());
-        for table in self.catalog().tables() {
->>>>>>> growth
+        let tables = self.catalog().tables().into_iter();
+        for table in tables.filter(|it| it.definition.check_readable().is_ok()) {
             let Some(manifest) = manifests.tables.get(&table.id) else { continue };
             for mut files in choose(manifest) {
                 let mut claimed = self.compactions.claimed.lock();
@@ -139,19 +126,6 @@ impl Engine {
     async fn merge(self: &Arc<Self>, merge: Merge, interrupt: Interrupt) -> Result<()> {
         interrupt.guard(async { Ok(()) }).await?;
         let tables = self.tables.begin(Scope::Statement);
-<<<<<<< main
-        let catalog = tables.catalog().clone();
-        let Staged { write, unrecorded, .. } =
-            self.stage_merge(tables, merge, Interrupt::default()).await?;
-        let committing = self.storage.committing(catalog, Vec::from_iter(write));
-        let outcome = committing.commit(None, Some(unrecorded.record.owned.term)).await;
-||||||| base
-        let catalog = tables.catalog().clone();
-        let Staged { write, unrecorded, .. } =
-            self.stage_merge(tables, merge, Interrupt::default()).await?;
-        let committing = self.storage.committing(catalog, Vec::from_iter(write));
-        let outcome = committing.commit(Some(unrecorded.record.owned.term)).await;
-=======
         let (table, sorts) = (merge.table.clone(), merge.sorts);
         let (Staged { write, unrecorded, .. }, old) =
             self.stage_merge(tables.clone(), merge, interrupt).await?;
@@ -159,14 +133,13 @@ impl Engine {
         let commit = || {
             self.storage
                 .committing(catalog.clone(), Vec::from_iter(write.clone()))
-                .commit(term)
+                .commit(None, term)
                 .boxed()
         };
         let outcome = match sorts {
             true => self.commit_sort(&tables, &table, old.files(), commit).await,
             false => commit().await,
         };
->>>>>>> growth
         let _ = unrecorded.record(outcome.as_ref().err()).await;
         outcome
     }
@@ -185,30 +158,6 @@ impl Engine {
         };
         let writer = self.own_writer(tables.clone(), &text, interrupt).await?;
         let planning = self.threads.finish(async move {
-<<<<<<< main
-            let mut rows = source.rows_of(table.clone(), &merged).await?;
-            rows.query.filing = Some(Filing::OneFile);
-            let change = Change::Merge { table, merged };
-            Ok(Some(Writing {
-                change,
-                layout,
-                rows: Some(rows),
-                if_not_exists: false,
-                read: Vec::new(),
-                views: Vec::new(),
-            }))
-||||||| base
-            let mut rows = source.rows_of(table.clone(), &merged).await?;
-            rows.query.filing = Some(Filing::OneFile);
-            let change = Change::Merge { table, merged };
-            Ok(Some(Writing {
-                change,
-                layout,
-                rows: Some(rows),
-                if_not_exists: false,
-                read: Vec::new(),
-            }))
-=======
             let mut rows = match sorts {
                 true => {
                     tables
@@ -224,7 +173,6 @@ impl Engine {
             );
             let change = Change::Merge { table, merged: merged.clone(), sorted };
             Ok((Writing::of_rows(change, layout, rows), merged))
->>>>>>> growth
         });
         let planned = planning.await;
         let old = planned.as_ref().map(|(_, old)| old.clone()).unwrap_or_default();

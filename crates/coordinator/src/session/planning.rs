@@ -8,13 +8,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
-<<<<<<< main
-use pivotwell_catalog::{Change, Reading, Reads};
-||||||| base
-use pivotwell_catalog::{Change, Reads};
-=======
-use pivotwell_catalog::{Change, FullNames, Reads};
->>>>>>> growth
+use pivotwell_catalog::{Change, FullNames, Reading, Reads};
 use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
@@ -82,6 +76,15 @@ struct RowSink {
 enum Receiver {
     Client,
     File,
+}
+
+impl Receiver {
+    fn reading_of(self, lowered: &Lowered) -> Reading {
+        match self {
+            Self::Client if lowered.query.is_summary() => Reading::Summary,
+            _ => Reading::Rows,
+        }
+    }
 }
 
 enum Wanted {
@@ -182,25 +185,23 @@ impl Planning {
             }
             Ok((schema, Source::Cluster(Box::new(running))))
         };
-<<<<<<< main
-        self.lower_then(Receiver::Client, submit).await
-||||||| base
-        self.lower_then(submit).await
-=======
-        let Some(hit) = hit else { return self.lower_then(submit).await };
+        let Some(hit) = hit else { return self.lower_then(Receiver::Client, submit).await };
         let engine = self.engine.clone();
         let core = engine.sandboxes.cores.take(&self.inputs.viewer.identity.name).await?;
         let binding = engine.threads.run(async move {
             let reader = self.inputs.viewer.identity.clone();
             let mut tables = TableServer::new(self.tables.clone(), reader);
             Ok(match hit.bind(&self, &mut tables).await {
-                Some((lowered, schema)) => Ok(submit(lowered, schema)?),
+                Some((lowered, schema)) => {
+                    tables.note_query(Receiver::Client.reading_of(&lowered));
+                    Ok(submit(lowered, schema)?)
+                }
                 None => Err((self, submit)),
             })
         });
         match core.spend_on(binding.boxed()).await? {
             Ok(started) => Ok(started),
-            Err((unplanned, submit)) => unplanned.lower_then(submit).await,
+            Err((unplanned, submit)) => unplanned.lower_then(Receiver::Client, submit).await,
         }
     }
 
@@ -216,7 +217,6 @@ impl Planning {
             Ok((query.clone(), tables.restore(query)?, schema, std::mem::take(&mut *noted.lock())))
         };
         conversation.hold(wanted, restore).await
->>>>>>> growth
     }
 
     /// A query for the cluster, whatever it reads, and its columns.
@@ -227,43 +227,19 @@ impl Planning {
     /// `None` if the table exists, and the statement is content with that.
     pub async fn plan_write(self, may_gather: bool) -> Result<Option<Writing>> {
         let restore = |write: SentWrite, tables: &TableServer| {
-<<<<<<< main
-            let SentWrite { creates, layout, rows, if_not_exists, views } = write;
-||||||| base
-            let SentWrite { creates, layout, rows, if_not_exists } = write;
-=======
-            let SentWrite { creates, layout, rows, if_not_exists, modifying, returning, computed } =
+            let SentWrite { creates, layout, rows, if_not_exists, modifying, returning, computed, views } =
                 write;
->>>>>>> growth
             let change = match creates {
-<<<<<<< main
-                Some(NewTable { definition, replace, keeps_copies }) => Change::Create {
-                    definition,
-                    layout: layout.clone().into(),
-                    replace,
-                    keeps_copies,
-                },
-||||||| base
-                Some(NewTable { definition, replace, keeps_copies }) => {
-                    Change::Create { definition, layout: layout.clone(), replace, keeps_copies }
-                }
-=======
                 Some(NewTable { definition, alters: Some((old, changes)), .. }) => {
                     let (layout, reason) = (layout.clone(), pivotwell_catalog::Refill::Alter);
                     Change::Refill { old, definition, layout, reason, changes }
                 }
                 Some(NewTable { definition, replace, keeps_copies, .. }) => {
-                    Change::Create { definition, layout: layout.clone(), replace, keeps_copies }
+                    Change::Create { definition, layout: layout.clone().into(), replace, keeps_copies }
                 }
->>>>>>> growth
                 None => Change::Append(tables.written()?),
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
-<<<<<<< main
-            Ok(Writing { change, layout, rows, if_not_exists, read: tables.read(), views })
-||||||| base
-            Ok(Writing { change, layout, rows, if_not_exists, read: tables.read() })
-=======
             let returning = returning.map(|SentSchema(columns)| columns);
             Ok(Writing {
                 change,
@@ -274,8 +250,8 @@ impl Planning {
                 returning,
                 computed: computed.map(|it| it.0),
                 read: tables.read(),
+                views,
             })
->>>>>>> growth
         };
         self.run(Task::PlanWrite { may_gather }, move |write: Option<_>, tables| {
             write.map(|write| restore(write, tables)).transpose()
@@ -326,10 +302,7 @@ impl Planning {
             });
             checked.map_err(|it| if lowered.outline.is_some() { conceal(it, None) } else { it })?;
             if !matches!(inputs.statement.command, Command::Explain { .. }) {
-                tables.note_query(match receiver {
-                    Receiver::Client if lowered.query.is_summary() => Reading::Summary,
-                    _ => Reading::Rows,
-                });
+                tables.note_query(receiver.reading_of(&lowered));
             }
             finish(lowered, schema)
         };

@@ -43,21 +43,13 @@ impl Session {
         checked: Option<i64>,
     ) -> Result<Vec<RecordBatch>> {
         let query = self.parse(sql).await?.pop();
-<<<<<<< main
-        let query = query.ok_or_else(|| Error::internal("a query is empty"))?;
+        let mut query = query.ok_or_else(|| Error::internal("a query is empty"))?;
+        query.may_read = checked;
         // No client gets these rows, so the transaction does not rest on them.
         let reads = self.tables().catalog().query_reads();
         let answer = self.query(&query, text, Vec::new()).await;
         self.tables().catalog().set_query_reads(reads);
         let (mut answer, mut batches) = (answer?, Vec::new());
-||||||| base
-        let query = query.ok_or_else(|| Error::internal("a query is empty"))?;
-        let (mut answer, mut batches) = (self.query(&query, text, Vec::new()).await?, Vec::new());
-=======
-        let mut query = query.ok_or_else(|| Error::internal("a query is empty"))?;
-        query.may_read = checked;
-        let (mut answer, mut batches) = (self.query(&query, text, Vec::new()).await?, Vec::new());
->>>>>>> growth
         while let Some(batch) = answer.next(u64::MAX).await? {
             batches.push(batch);
         }

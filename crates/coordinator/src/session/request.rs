@@ -7,6 +7,7 @@ mod once;
 mod rounding;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -49,22 +50,14 @@ pub struct Request {
     pub viewer: Viewer,
     /// What was pinned last: a query, and those of its views.
     pub pinned: Vec<Parsed>,
-<<<<<<< main
-    /// The names of those views.
-    views: Vec<String>,
-    /// The types of the columns that its rows are stored in, if it is an `INSERT`.
-    stored_in: Vec<parameters::StoredColumn>,
-||||||| base
-    /// The types of the columns that its rows are stored in, if it is an `INSERT`.
-    stored_in: Vec<DataType>,
-=======
     /// The full name and the id of each of their tables.
     pinned_tables: Vec<(String, i64)>,
+    /// The full names of the views that any of its queries has read.
+    views: BTreeSet<String>,
     /// Where the rows of the query at hand go.
     stored_in: Destination,
     /// The id of the table that the query at hand changes.
     target: Option<i64>,
->>>>>>> growth
     /// What to tell the client of each parameter, if any had no type.
     inferred: Vec<Result<DataType>>,
     purpose: Purpose,
@@ -105,19 +98,8 @@ impl Request {
         parameters: Vec<Parameter>,
         viewer: Viewer,
     ) -> Self {
-<<<<<<< main
-        let (pinned, views, stored_in, inferred) = Default::default();
-||||||| base
-        let (pinned, stored_in, inferred) = Default::default();
-=======
-        let (pinned, pinned_tables, stored_in, inferred) = Default::default();
->>>>>>> growth
+        let (pinned, pinned_tables, views, stored_in, inferred) = Default::default();
         let purpose = Purpose::Running;
-<<<<<<< main
-        Self { host, statement, parameters, viewer, pinned, views, stored_in, inferred, purpose }
-||||||| base
-        Self { host, statement, parameters, viewer, pinned, stored_in, inferred, purpose }
-=======
         Self {
             host,
             statement,
@@ -125,13 +107,13 @@ impl Request {
             viewer,
             pinned,
             pinned_tables,
+            views,
             stored_in,
             target: None,
             inferred,
             purpose,
             first_stand_in: None,
         }
->>>>>>> growth
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
@@ -171,35 +153,20 @@ impl Request {
     pub async fn describe_view(mut self) -> Result<(SchemaRef, Reads, FullNames)> {
         let pinned = self.pin().await?;
         let mut reads = pinned.views.reads(&pinned.state).await?;
-        let (directory, stored) = (self.host.tables.directory()?, self.host.tables.views()?);
+        let directory = self.host.tables.directory()?;
         // The types in a view's plan are provisional.
-<<<<<<< main
-        let reads = reads.into_iter().map(|(name, schema)| {
-            let stored = self.host.tables.view(&name)?;
-            let schema = self.host.tables.with_untyped_as_null(&name, &schema);
-            Ok((name, views::columns_of(stored.as_ref().map_or(&schema, |it| &it.schema))))
-        });
-        let reads = reads.collect::<Result<_>>()?;
-        Ok((self.plan(pinned).await?.schema, reads))
-||||||| base
-        let stored = self.host.tables.views()?;
-        let reads = reads.into_iter().map(|(name, schema)| {
-            let columns = views::columns_of(stored.get(&name).map_or(&schema, |it| &it.schema));
-            (name, columns)
-        });
-        Ok((self.plan(pinned).await?.schema, reads.collect()))
-=======
         for name in pinned.full_names.values() {
             if let RelationKind::View(links) = &directory.relation(name)?.kind {
-                reads.extend(
-                    stored.get(&links.body).map(|it| (name.to_string(), it.schema.clone())),
-                );
+                let stored = self.host.tables.view(&links.body)?;
+                reads.extend(stored.map(|it| (name.to_string(), it.schema.clone())));
             }
         }
-        let reads = reads.into_iter().map(|(name, schema)| (name, views::columns_of(&schema)));
+        let reads = reads.into_iter().map(|(name, schema)| {
+            let columns = views::columns_of(&self.host.tables.with_untyped_as_null(&name, &schema));
+            (name, columns)
+        });
         let full_names = pinned.full_names.clone();
         Ok((self.plan(pinned).await?.schema, reads.collect(), full_names))
->>>>>>> growth
     }
 
     /// Sends its rows to the coordinator, as fast as that takes them.
@@ -267,18 +234,12 @@ impl Request {
             let before = tables.times_grown();
             let planned = plan(self).await;
             if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN) {
-<<<<<<< main
-                tables.look_for_columns(&self.pinned)?;
+                tables.look_for_columns(&self.pinned_tables)?;
             } else if planned.as_ref().is_err_and(|it| {
                 [SqlState::UNDEFINED_FUNCTION, SqlState::DATATYPE_MISMATCH].contains(&it.state)
             }) {
                 // A column that has been empty may be waiting for its type.
-                tables.look_for_wanted_columns(&self.pinned)?;
-||||||| base
-                tables.look_for_columns(&self.pinned)?;
-=======
-                tables.look_for_columns(&self.pinned_tables)?;
->>>>>>> growth
+                tables.look_for_wanted_columns(&self.pinned_tables, &self.pinned)?;
             } else if planned.is_ok() && !matches!(self.purpose, Purpose::Describing) {
                 // The optimizer may have dropped a scan, by types that its files would have changed.
                 tables.look_for_wanted_columns(&self.pinned_tables, &self.pinned)?;
@@ -302,37 +263,9 @@ impl Request {
 
     /// Also finds the types of the parameters that have none.
     async fn pin_query(&mut self, written: Box<ast::Query>) -> Result<Pinned> {
-<<<<<<< main
-        let mut resolved = self.resolve(written.clone())?;
-        // Rights, views and tables must be of one moment. Grants go by name, and pinning takes time.
-        let state = loop {
-            let state = self.pin_tables(&mut resolved)?;
-            let Some(tables_are_current) = self.host.tables.look_again()? else { break state };
-            let before = std::mem::replace(&mut resolved, self.resolve(written.clone())?);
-            if tables_are_current && before.views == resolved.views {
-                break state;
-            }
-        };
-        let Resolved { query, views, named } = resolved;
-||||||| base
-        let mut resolved = self.resolve(written.clone())?;
-        // Rights, views and tables must be of one moment. Grants go by name, and pinning takes time.
-        let state = loop {
-            let state = self.pin_tables(&mut resolved)?;
-            if self.viewer.identity.admin && resolved.views.queries().next().is_none() {
-                break state;
-            }
-            let Some(tables_are_current) = self.host.tables.look_again()? else { break state };
-            let before = std::mem::replace(&mut resolved, self.resolve(written.clone())?);
-            if tables_are_current && before.views == resolved.views {
-                break state;
-            }
-        };
-        let Resolved { query, views, named } = resolved;
-=======
         let (Resolved { query, views, named, full_names }, state) =
             self.resolve_and_pin(&written)?;
->>>>>>> growth
+        self.views.extend(views.view_names());
         let mut state = access::confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
         if self.is_for_workers() && state.scalar_functions().contains_key(SET_CONFIG) {
@@ -372,17 +305,6 @@ impl Request {
                 return Ok((resolved, state));
             }
         }
-<<<<<<< main
-        transaction::check_views(&query, tables)?;
-        let mut views =
-            views::used_by(&mut query, &|name| tables.view(name), &users, &self.viewer.identity)?;
-||||||| base
-        if let Some(promised) = &self.viewer.promised_views {
-            transaction::check_views(&query, promised, &*tables.views()?)?;
-        }
-        let mut views =
-            views::used_by(&mut query, &*tables.views()?, &users, &self.viewer.identity)?;
-=======
         Err(conflict("a table of this query"))
     }
 
@@ -400,8 +322,7 @@ impl Request {
             }
             user => user,
         };
-        let resolver =
-            Resolver::new(&self.host.tables, &reader, self.viewer.promised_views.as_ref())?;
+        let resolver = Resolver::new(&self.host.tables, &reader)?;
         resolver.target.set(self.target);
         let (mut views, full_names) = resolver.run(&mut query)?;
         if let Some(id) = self.statement.may_read
@@ -409,7 +330,6 @@ impl Request {
         {
             return Err(conflict("the table of this statement"));
         }
->>>>>>> growth
         let mut named = pg_catalog::Named::default();
         if self.is_for_workers() {
             pg_catalog::fold_settings(&mut query);
@@ -423,24 +343,6 @@ impl Request {
         self.statement.place() != Some(Place::Coordinator)
     }
 
-<<<<<<< main
-    fn pin_tables(&mut self, Resolved { query, views, .. }: &mut Resolved) -> Result<SessionState> {
-        let (mut open, mut hidden) = (vec![as_statement(query.clone())], Vec::new());
-        for (view, is_hidden) in views.queries() {
-            if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
-        }
-        let (tables, shown) = (&self.host.tables, open.len());
-        self.views = views.names();
-        self.pinned = open.into_iter().chain(hidden).collect();
-||||||| base
-    fn pin_tables(&mut self, Resolved { query, views, .. }: &mut Resolved) -> Result<SessionState> {
-        let (mut open, mut hidden) = (vec![as_statement(query.clone())], Vec::new());
-        for (view, is_hidden) in views.queries() {
-            if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
-        }
-        let (tables, shown) = (&self.host.tables, open.len());
-        self.pinned = open.into_iter().chain(hidden).collect();
-=======
     /// `None` if a table has lost its name since it was resolved.
     fn pin_tables(
         &mut self,
@@ -450,7 +352,6 @@ impl Request {
         self.pinned = queries.map(|it| as_statement(it.clone())).collect();
         self.pinned_tables = views.tables(true);
         let pin = |tables: &[_]| self.host.tables.state_for(tables, &self.pinned);
->>>>>>> growth
         // An error is shown only if the tables that are not hidden have it by themselves.
         pin(&self.pinned_tables).map_err(|error| match views.tables(false) {
             open if open == self.pinned_tables => error,
@@ -461,15 +362,11 @@ impl Request {
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {
         let (state, plan) = self.bind(pinned).await?;
         let written = (!self.parameters.is_empty()).then(|| plan.clone());
-<<<<<<< main
         let plan = dialect::print_vectors(plan, |_| true).map_err(to_error)?;
-||||||| base
-=======
         let plan = match self.first_stand_in {
             Some(first) => any_keys::hide_keys(plan, first)?,
             None => plan,
         };
->>>>>>> growth
         let mut planned = self.optimize(state, plan)?;
         if let Some(first) = self.first_stand_in {
             planned.plan = any_keys::show_keys(planned.plan, first)?;

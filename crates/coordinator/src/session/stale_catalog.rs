@@ -7,19 +7,12 @@ use pivotwell_sql::system::SYSTEM;
 
 use super::ddl::{Ddl, ObjectKind};
 use super::statement::{Command, Place};
-<<<<<<< main
-use super::{Session, Statement, pg_catalog};
-||||||| base
-use super::{Session, Statement};
-=======
 use super::variables::HAS_TEMPORARY;
-use super::{Session, Statement};
->>>>>>> growth
+use super::{Session, Statement, pg_catalog};
 use crate::storage::Proof;
 
 /// The system tables that show the nodes as they are now.
-<<<<<<< main
-const OF_THE_NODES: [&str; 2] = ["system.workers", "system.coordinators"];
+const OF_THE_NODES: [&str; 2] = ["workers", "coordinators"];
 /// The functions of `pg_catalog` that know nothing of tables, views or users.
 const OF_THE_SESSION: [&str; 17] = [
     "current_user",
@@ -40,11 +33,6 @@ const OF_THE_SESSION: [&str; 17] = [
     "pg_is_in_recovery",
     "pg_client_encoding",
 ];
-||||||| base
-const OF_THE_NODES: [&str; 2] = ["system.workers", "system.coordinators"];
-=======
-const OF_THE_NODES: [&str; 2] = ["workers", "coordinators"];
->>>>>>> growth
 
 impl Session {
     /// Fails if `statement` would rest on a catalog that is not known to be current. `None` if it
@@ -108,25 +96,15 @@ fn takes_nothing_from(catalog: &Catalog, statement: &Statement) -> Result<bool> 
     let is_empty = catalog.tables().is_empty() && catalog.views()?.is_empty() && is_new()?;
     Ok(match statement.place() {
         Some(Place::Coordinator) => {
-<<<<<<< main
-            let (named, _) =
-                resolve_table_references(&statement.syntax()?, true).map_err(to_error)?;
-            let mut called = pg_catalog::Named::default();
-            pg_catalog::rewrite(&mut *statement.query()?, &mut called);
-            named.iter().all(|name| OF_THE_NODES.contains(&&*name.to_string()))
-                && (is_empty || called.function_names().all(|it| OF_THE_SESSION.contains(&it)))
-||||||| base
-            let (named, _) =
-                resolve_table_references(&statement.syntax()?, true).map_err(to_error)?;
-            named.iter().all(|name| OF_THE_NODES.contains(&&*name.to_string()))
-=======
             let shows_nodes = |(schema, name): (Option<String>, String)| {
                 schema.as_deref() == Some(SYSTEM) && OF_THE_NODES.contains(&&*name)
             };
+            let mut called = pg_catalog::Named::default();
+            pg_catalog::rewrite(&mut *statement.query()?, &mut called);
             written_relations(statement.query()?)
                 .iter()
                 .all(|it| table_name(it).is_some_and(shows_nodes))
->>>>>>> growth
+                && (is_empty || called.function_names().all(|it| OF_THE_SESSION.contains(&it)))
         }
         Some(Place::Cluster) => is_empty,
         None => {

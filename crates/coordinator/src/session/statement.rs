@@ -12,12 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::copy_files::{Export, Load};
 use super::copy_out::CopyOptions;
-<<<<<<< main
-use super::endless::may_limit_joined_recursion;
-||||||| base
-=======
 use super::ddl::{self, Ddl};
->>>>>>> growth
+use super::endless::may_limit_joined_recursion;
 use super::maintenance::Maintenance;
 use super::prepared::Prepared;
 use super::resolver::is_built_in;
@@ -308,15 +304,6 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
             }
             _ => None,
         },
-<<<<<<< main
-        Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) | CreateIndex(_) => {
-            Some(Command::Define)
-        }
-        CreateTable(_) | Insert(_) => Some(Command::Write),
-||||||| base
-        Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) => Some(Command::Define),
-        CreateTable(_) | Insert(_) => Some(Command::Write),
-=======
         Drop { object_type, names, if_exists, cascade, restrict, .. } => {
             let drop = ddl::Drop::of(*object_type, names, *if_exists, (*cascade, *restrict))?;
             drop.map(|it| Command::Ddl(Ddl::Drop(it).into()))
@@ -332,7 +319,6 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
             Some(Command::Write { returns: returning.is_some() })
         }
         Merge(merge) => Some(Command::Write { returns: merge.output.is_some() }),
->>>>>>> growth
         Analyze(_) => Some(Command::Analyze),
         Close { cursor: ast::CloseCursor::All } => Some(Command::Close(None)),
         Close { cursor: ast::CloseCursor::Specific { name } } => {
@@ -349,43 +335,20 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
 }
 
 /// `None` if there is no query in it.
-<<<<<<< main
-fn place(parsed: Parsed) -> Result<Option<Place>> {
-    let Some(mut query) = query_in(parsed) else { return Ok(None) };
-    // DataFusion takes some tables for `WITH` queries of the same name. Planning reports any error.
-    let _ = dialect::name_with_queries_in(&mut query);
-    let may_not_end = may_limit_joined_recursion(&query);
-    let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
-    if tables.is_empty() && may_not_end {
-        return Ok(Some(Place::Cluster));
-    }
-    let browses = tables.iter().any(pg_catalog::has);
-    let is_series = |it: &TableReference| {
-        it.table() == "generate_series" || dialect::is_row_function(it.table())
-    };
-    let local = tables.iter().all(|table| is_system_table(table) || (browses && is_series(table)));
-    Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
-||||||| base
-fn place(parsed: Parsed) -> Result<Option<Place>> {
-    let Some(mut query) = query_in(parsed) else { return Ok(None) };
-    // DataFusion takes some tables for `WITH` queries of the same name. Planning reports any error.
-    let _ = dialect::name_with_queries_in(&mut query);
-    let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
-    let browses = tables.iter().any(pg_catalog::has);
-    let is_series = |it: &TableReference| matches!(it.table(), "generate_series" | "unnest");
-    let local = tables.iter().all(|table| is_system_table(table) || (browses && is_series(table)));
-    Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
-=======
 fn place(parsed: Parsed) -> Option<Place> {
-    let named = dialect::written_relations(query_in(parsed)?);
+    let query = query_in(parsed)?;
+    let may_not_end = may_limit_joined_recursion(&query);
+    let named = dialect::written_relations(query);
+    if named.is_empty() && may_not_end {
+        return Some(Place::Cluster);
+    }
     let named = Vec::from_iter(named.iter().map(|it| dialect::table_name(it).unwrap_or_default()));
     let browses = named.iter().any(|(schema, name)| pg_catalog::has(schema.as_deref(), name));
     let local = named.iter().all(|(schema, name)| {
         is_built_in(schema.as_deref(), name)
-            || browses && matches!(&**name, "generate_series" | "unnest")
+            || browses && (name == "generate_series" || dialect::is_row_function(name))
     });
     Some(if local { Place::Coordinator } else { Place::Cluster })
->>>>>>> growth
 }
 
 fn unsupported(tokens: &[Token]) -> Error {

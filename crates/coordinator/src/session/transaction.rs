@@ -61,18 +61,10 @@ pub struct Transaction {
     failed: Arc<AtomicBool>,
     /// It stands for a block that has ended with an earlier session.
     is_lost: bool,
-<<<<<<< main
-    /// The id by which a driver knows the block. See [`Session::begin_for_driver`].
-    drivers_id: Option<u64>,
-||||||| base
-    /// See [`Session::leave_block_to_driver`].
-    is_lenient: bool,
-=======
     /// What it has left behind at an earlier coordinator.
     loss: Option<saved::Loss>,
-    /// See [`Session::leave_block_to_driver`].
-    is_lenient: bool,
->>>>>>> growth
+    /// The id by which a driver knows the block. See [`Session::begin_for_driver`].
+    drivers_id: Option<u64>,
     /// Whatever ends it begins the next.
     is_chained: bool,
     /// What the variables become when it commits.
@@ -623,14 +615,8 @@ impl Session {
                 uncommitted: UncommittedWrites::new(self.engine.clone()),
                 failed: Arc::default(),
                 is_lost: false,
-<<<<<<< main
-                drivers_id: None,
-||||||| base
-                is_lenient: false,
-=======
                 loss: None,
-                is_lenient: false,
->>>>>>> growth
+                drivers_id: None,
                 is_chained: false,
                 on_commit: self.variables.clone(),
                 start: self.mark(),

@@ -28,12 +28,6 @@ const LONGEST_VALUE_BYTES: usize = 8 << 10;
 /// See journal/bugs/k74-a-batch-without-parameters-runs-once.md.
 pub const JDBC_WRITES: &str = "pivotwell.arrow_jdbc_writes";
 
-/// Off by default, since Arrow's JDBC driver cuts numbers and shifts timestamps without an error. On,
-/// it lets that driver bind them. Turn it on for a program that binds each number in its column's
-/// type, and timestamps in whole milliseconds from a JVM on UTC.
-/// See journal/bugs/k81-jdbc-converts-values.md.
-pub const JDBC_CONVERSIONS: &str = "pivotwell.arrow_jdbc_conversions";
-
 /// The session sets it. As a variable it is rolled back with a transaction, and it follows a client of
 /// Flight SQL to another coordinator, where it shows that the client's temporary tables are lost.
 pub const HAS_TEMPORARY: &str = "pivotwell.has_temporary_tables";
@@ -262,7 +256,6 @@ const VARIABLES: &[Variable] = &[
         |all| show_switch(all.modes().deferrable),
     ),
     remembered(JDBC_WRITES, "off", SWITCH),
-    remembered(JDBC_CONVERSIONS, "off", SWITCH),
     remembered("application_name", "", ANY),
     // A schema that does not exist is passed over, as in PostgreSQL.
     remembered(
@@ -486,10 +479,6 @@ impl Variables {
         let changed = self.all().zip(before.all()).filter(|(now, before)| now != before);
         let lasting = changed.filter(|((name, _), _)| !name.starts_with("transaction_"));
         lasting.map(|((name, value), _)| (name.into(), value)).collect()
-    }
-
-    pub fn allows_jdbc_conversions(&self) -> bool {
-        self.is_on(JDBC_CONVERSIONS)
     }
 
     pub fn allows_jdbc_writes(&self) -> bool {

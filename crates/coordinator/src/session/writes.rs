@@ -11,14 +11,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-<<<<<<< main
-use pivotwell_catalog::{AsOf, Change, Layout, Table};
-||||||| base
-use pivotwell_catalog::{Change, Layout, Table};
-=======
-use pivotwell_catalog::{Change, Layout, Table, not_gathered};
+use pivotwell_catalog::{AsOf, Change, Layout, Table, not_gathered};
 use pivotwell_executor::compile::changes::ChangeReport;
->>>>>>> growth
 use pivotwell_formats::write::written_files;
 use pivotwell_protocol::{Bytes, Error, Result, RowOrder, Rows, Settings, SqlState, Totals};
 use pivotwell_snapshot::WrittenFile;
@@ -44,30 +38,27 @@ pub struct Writing {
     pub if_not_exists: bool,
     /// The tables that its query may read.
     pub read: Vec<Arc<Table>>,
-<<<<<<< main
     /// The views that it reads.
     pub views: Vec<String>,
-||||||| base
-=======
     /// Set if its rows are changes, which may delete rows as well as append them.
     pub modifying: Option<Modifying>,
     /// The columns of its `RETURNING`.
     pub returning: Option<SchemaRef>,
     /// In the place of `rows`, for an insert that is to be [gathered](super::gathering).
     pub computed: Option<RecordBatch>,
->>>>>>> growth
 }
 
 impl Writing {
     /// For a write that no statement has asked for.
     pub fn of_rows(change: Change, layout: Layout, rows: Lowered) -> Self {
-        let (if_not_exists, read, modifying, returning) = Default::default();
+        let (if_not_exists, read, views, modifying, returning) = Default::default();
         Self {
             change,
             layout,
             rows: Some(rows),
             if_not_exists,
             read,
+            views,
             modifying,
             returning,
             computed: None,
@@ -160,23 +151,13 @@ impl Session {
         &mut self,
         statement: &Statement,
         plan: impl Fn(&Self) -> BoxFuture<'static, Result<Option<Writing>>>,
-<<<<<<< main
-    ) -> Result<(Option<&'static str>, Rows, Option<Error>)> {
-        let (writer, catalog) = (self.writer(statement).await?, self.tables().catalog().clone());
-        let (mut as_of, mut notice, planning) = (AsOf::default(), None, plan(self));
-||||||| base
-    ) -> Result<(Option<&'static str>, Rows, Option<Error>)> {
-        let (writer, catalog) = (self.writer(statement).await?, self.engine.catalog().clone());
-        let (mut revision, mut notice, planning) = (0, None, plan(self));
-=======
     ) -> Result<(Option<&'static str>, Rows, Done)> {
         let mut writer = match self.transaction.as_mut().and_then(|it| it.ungathered.take()) {
             Some(record) => self.writer_for(record),
             None => self.writer(statement).await?,
         };
-        let catalog = self.engine.catalog().clone();
-        let (mut revision, mut notice, mut limit, planning) = (0, None, None, plan(self));
->>>>>>> growth
+        let catalog = self.tables().catalog().clone();
+        let (mut as_of, mut notice, mut limit, planning) = (AsOf::default(), None, None, plan(self));
         let planned = writer.plan(async {
             let latest = async move {
                 catalog.refresh()?;
@@ -214,11 +195,6 @@ impl Session {
             Ok(Some(Writing { change: Change::Append(table), .. })) => Some(table.clone()),
             _ => None,
         };
-<<<<<<< main
-        let Staged { write, repeatable, unrecorded } = writer.run_as_of(as_of, planned).await?;
-||||||| base
-        let Staged { write, repeatable, unrecorded } = writer.run_as_of(revision, planned).await?;
-=======
         if let Ok(Some(Writing { layout, computed: Some(rows), .. })) = &planned
             && let Some((transaction, table)) = self.transaction.as_mut().zip(appended.clone())
         {
@@ -226,8 +202,7 @@ impl Session {
                 Some(ComputedRows { table, layout: layout.clone(), rows: rows.clone() });
         }
         let Staged { write, repeatable, returned, unrecorded } =
-            writer.run_as_of(revision, planned).await?;
->>>>>>> growth
+            writer.run_as_of(as_of, planned).await?;
         if let Some((write, rows)) = write.as_ref().zip(repeatable) {
             self.keep_recipe(write, rows);
         }
@@ -276,18 +251,9 @@ impl Writer {
 
     /// It was `planned` on the tables `as_of` then, or later. If it fails, or planning has, the
     /// history is told.
-<<<<<<< main
-    async fn run_as_of(self, as_of: AsOf, planned: Result<Option<Writing>>) -> Result<Staged> {
-        let (mut totals, mut repeatable) = (Totals::default(), None);
-        let creates = matches!(planned, Ok(Some(Writing { change: Change::Create { .. }, .. })));
-||||||| base
-    async fn run_as_of(self, revision: u64, planned: Result<Option<Writing>>) -> Result<Staged> {
-        let (mut totals, mut repeatable) = (Totals::default(), None);
-        let creates = matches!(planned, Ok(Some(Writing { change: Change::Create { .. }, .. })));
-=======
     pub async fn run_as_of(
         self,
-        revision: u64,
+        as_of: AsOf,
         planned: Result<Option<Writing>>,
     ) -> Result<Staged> {
         let mut totals = Totals::default();
@@ -295,18 +261,9 @@ impl Writer {
             planned,
             Ok(Some(Writing { change: Change::Create { .. } | Change::Refill { .. }, .. }))
         );
->>>>>>> growth
         let outcome = match planned {
-<<<<<<< main
-            Ok(Some(writing)) => self.write(writing, as_of, &mut totals, &mut repeatable).await,
-            other => other.map(|_| (Rows(0), None)),
-||||||| base
-            Ok(Some(writing)) => self.write(writing, revision, &mut totals, &mut repeatable).await,
-            other => other.map(|_| (Rows(0), None)),
-=======
-            Ok(Some(writing)) => self.write(writing, revision, &mut totals).await,
+            Ok(Some(writing)) => self.write(writing, as_of, &mut totals).await,
             other => other.map(|_| Written::default()),
->>>>>>> growth
         };
         let rows = outcome.as_ref().map_or(Rows(0), |written| written.rows);
         let unrecorded = Unrecorded { record: self.record, totals, rows, creates };
@@ -321,55 +278,21 @@ impl Writer {
         }
     }
 
-<<<<<<< main
-    async fn write(
-        &self,
-        writing: Writing,
-        as_of: AsOf,
-        totals: &mut Totals,
-        repeatable: &mut Option<Lowered>,
-    ) -> Result<(Rows, Option<Arc<Write>>)> {
-        let Writing { change, layout, rows, if_not_exists, read, views } = writing;
-        let table = change.definition();
-        let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
-||||||| base
-    async fn write(
-        &self,
-        writing: Writing,
-        revision: u64,
-        totals: &mut Totals,
-        repeatable: &mut Option<Lowered>,
-    ) -> Result<(Rows, Option<Arc<Write>>)> {
-        let Writing { change, layout, rows, if_not_exists, read } = writing;
-        let table = change.definition();
-        let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
-=======
-    async fn write(&self, writing: Writing, revision: u64, totals: &mut Totals) -> Result<Written> {
+    async fn write(&self, writing: Writing, as_of: AsOf, totals: &mut Totals) -> Result<Written> {
         let Writing {
             mut change,
             layout,
             rows,
             if_not_exists,
             read,
+            views,
             modifying,
             returning,
             computed,
         } = writing;
         let schema = change.definition().schema.clone();
         let beginning = self.engine.storage.begin_write(&change.definition().name, layout.copies);
->>>>>>> growth
         let write = self.interrupt.guard(beginning).await?;
-<<<<<<< main
-        let mut files = Vec::new();
-        if let Some(rows) = rows {
-            let are_new = !matches!(change, Change::Merge { .. });
-            let rows =
-                rows.writing(write.target(), file_schema(&table.schema, &layout), are_new)?;
-||||||| base
-        let mut files = Vec::new();
-        if let Some(rows) = rows {
-            let rows = rows.writing(write.target(), file_schema(&table.schema, &layout))?;
-=======
         let (mut written, mut files, mut deleted_rows) = (Written::default(), Vec::new(), Rows(0));
         if let Some(computed) = computed {
             written.rows = Rows(computed.num_rows() as u64);
@@ -387,8 +310,8 @@ impl Writer {
                 Change::Merge { merged, .. } => order_of_compaction(merged.files()),
                 _ => RowOrder::StraysApart,
             };
-            let rows = rows.writing(write.target(order), file_schema, columns)?;
->>>>>>> growth
+            let are_new = !matches!(change, Change::Merge { .. } | Change::Refill { .. });
+            let rows = rows.writing(write.target(order), file_schema, columns, are_new)?;
             let is_of_use =
                 self.tables.catalog().has_several_statements() && rows.query.is_repeatable();
             written.repeatable = is_of_use.then(|| rows.clone());
@@ -418,21 +341,9 @@ impl Writer {
             files = self.interrupt.guard(write.secure(&files)).await?;
         }
         let files = Vec::from_iter(files.into_iter().map(Arc::new));
-<<<<<<< main
-        let (catalog, schema, added) =
-            (self.tables.catalog().clone(), table.schema.clone(), files.clone());
-        let grown = move |before: &_| grown(before, &schema, &added);
-        let staging = async move { catalog.write(change, files, grown, (read, views, as_of)) };
-||||||| base
-        let (catalog, schema, added) =
-            (self.tables.catalog().clone(), table.schema.clone(), files.clone());
-        let grown = move |before: &_| grown(before, &schema, &added);
-        let staging = async move { catalog.write(change, files, grown, (read, revision)) };
-=======
         let (catalog, added) = (self.tables.catalog().clone(), files.clone());
         let grown = move |before: &_| grown(before, &schema, &added, deleted_rows);
-        let staging = async move { catalog.write(change, files, grown, (read, revision)) };
->>>>>>> growth
+        let staging = async move { catalog.write(change, files, grown, (read, views, as_of)) };
         match self.engine.threads.finish(staging).await {
             Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
                 Ok(Written::default())

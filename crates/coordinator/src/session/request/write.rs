@@ -48,7 +48,8 @@ impl Request {
 
     /// `None` if the table exists, and the statement is content with that.
     pub async fn plan_write(mut self, may_gather: bool) -> Result<Option<SentWrite>> {
-        self.with_new_columns(|it| it.plan_write_once(may_gather).boxed()).await
+        let write = self.with_new_columns(|it| it.plan_write_once(may_gather).boxed()).await?;
+        Ok(write.map(|it| SentWrite { views: Vec::from_iter(self.views), ..it }))
     }
 
     async fn plan_write_once(&mut self, may_gather: bool) -> Result<Option<SentWrite>> {
@@ -71,19 +72,7 @@ impl Request {
                 }
                 let rows = Some(self.assigned(&insertion, query).await?.into());
                 let layout = insertion.layout;
-<<<<<<< main
-                Ok(Some(SentWrite {
-                    creates: None,
-                    layout,
-                    rows,
-                    if_not_exists: false,
-                    views: self.views.clone(),
-                }))
-||||||| base
-                Ok(Some(SentWrite { creates: None, layout, rows, if_not_exists: false }))
-=======
                 Ok(Some(SentWrite { creates: None, layout, rows, ..Default::default() }))
->>>>>>> growth
             }
         }
     }
@@ -118,19 +107,7 @@ impl Request {
             self.host.tables.load(&insertion, forced, location, format.clone(), &zone)?;
         pivotwell_dialect::set_time_zone(&mut state, zone);
         let rows = Some(self.lower_into(&insertion, state, files).await?.into());
-<<<<<<< main
-        Ok(SentWrite {
-            creates: None,
-            layout: insertion.layout,
-            rows,
-            if_not_exists: false,
-            views: self.views.clone(),
-        })
-||||||| base
-        Ok(SentWrite { creates: None, layout: insertion.layout, rows, if_not_exists: false })
-=======
         Ok(SentWrite { creates: None, layout: insertion.layout, rows, ..Default::default() })
->>>>>>> growth
     }
 
     async fn plan_creation(
@@ -177,11 +154,6 @@ impl Request {
             alters: None,
         });
         let rows = rows.map(Into::into);
-<<<<<<< main
-        Ok(Some(SentWrite { creates, layout, rows, if_not_exists, views: self.views.clone() }))
-||||||| base
-        Ok(Some(SentWrite { creates, layout, rows, if_not_exists }))
-=======
         Ok(Some(SentWrite { creates, layout, rows, if_not_exists, ..Default::default() }))
     }
 
@@ -247,7 +219,6 @@ impl Request {
     /// Where and when the statement was written.
     fn origin(&self) -> String {
         pivotwell_dialect::origin(&self.viewer.variables.time_zone(), self.viewer.times)
->>>>>>> growth
     }
 
     async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {

@@ -8,30 +8,18 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use itertools::Itertools;
-<<<<<<< main
 use pivotwell_catalog::{
-    KeysInDoubt, Scope, Table, conflict, is_conflict, keys_conflict, unproven,
+    KeysInDoubt, Scope, Table, conflict, is_conflict, keys_conflict, not_gathered, unproven,
 };
-use pivotwell_dialect::{SCHEMA, quote_identifier};
-||||||| base
-use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict};
-use pivotwell_dialect::{SCHEMA, quote_identifier};
-=======
-use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict, not_gathered};
 use pivotwell_dialect::quote_identifier;
->>>>>>> growth
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 
 use super::Kind;
 use super::log::LoggedChanges;
 use super::remaking::Suspects;
-<<<<<<< main
+use crate::session::clustering::is_rows_sorted;
 use crate::session::merging::AUTHOR;
 use crate::session::query::APPLICATION;
-||||||| base
-=======
-use crate::session::clustering::is_rows_sorted;
->>>>>>> growth
 use crate::session::statement::Command;
 use crate::session::stored_limit::StoredLimit;
 use crate::session::{Outcome, Parameter, Session, Statement};
@@ -236,20 +224,13 @@ impl Session {
             self.interrupt.guard(self.engine.threads.run(checking)).await?;
         }
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
-<<<<<<< main
         let author = Some(self.admission.author(&self.identity));
+        if let Some(computed) = transaction.computed.take() {
+            return self.commit_gathered(computed, author, term).await;
+        }
         let mut first = committing();
         if transaction.kind != Kind::Statement {
             self.interrupt.guard(first.secure()).await?;
-||||||| base
-        if transaction.kind == Kind::Statement {
-            return committing().commit(term).await;
-=======
-        if let Some(computed) = transaction.computed.take() {
-            return self.commit_gathered(computed, term).await;
-        } else if transaction.kind == Kind::Statement {
-            return committing().commit(term).await;
->>>>>>> growth
         }
         let mut outcome = first.commit(author.clone(), term).await;
         if outcome != Err(keys_conflict()) {
@@ -314,18 +295,9 @@ impl Session {
                  GROUP BY {list} HAVING count(*) > 1 LIMIT 1",
                 table.definition.sql_name()
             );
-<<<<<<< main
             let text = format!("-- check the keys of {name}");
-            if APPLICATION.scope(AUTHOR, self.rows_of(&sql, &text)).await?.is_empty() {
-||||||| base
-            if self.rows_of(&sql, &format!("-- check the keys of {name}")).await?.is_empty() {
-=======
-            if self
-                .rows_of(&sql, &format!("-- check the keys of {name}"), Some(table.id))
-                .await?
-                .is_empty()
-            {
->>>>>>> growth
+            let checking = self.rows_of(&sql, &text, Some(table.id));
+            if APPLICATION.scope(AUTHOR, checking).await?.is_empty() {
                 continue;
             }
             let detail =
