@@ -2,7 +2,7 @@
 
 use arrow::array::Int64Array;
 use arrow::datatypes::Field;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelector};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use pivotwell_protocol::{Error, SqlState};
 use pivotwell_runtime::zones::is_period;
 use serde::Deserialize;
@@ -24,7 +24,7 @@ pub struct RangeIndex {
     pub is_named: bool,
     /// Whether it has a key for each row. The parts of a frame all get the note of the whole.
     pub is_whole: bool,
-    next: i64,
+    start: i64,
     step: i64,
 }
 
@@ -39,8 +39,8 @@ impl RangeIndex {
         let rows: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
         let index = |(level, noted): (usize, &Value)| {
             let number = |key: &str| noted[key].as_i64().filter(|_| noted["kind"] == "range");
-            let (next, step) = (number("start")?, number("step").filter(|it| *it != 0)?);
-            let span = noted["stop"].as_number()?.as_i128()? - i128::from(next);
+            let (start, step) = (number("start")?, number("step").filter(|it| *it != 0)?);
+            let span = noted["stop"].as_number()?.as_i128()? - i128::from(start);
             let keys = (span + i128::from(step - step.signum())) / i128::from(step);
             let name = match &noted["name"] {
                 Value::Null => format!("__index_level_{level}__"),
@@ -49,28 +49,14 @@ impl RangeIndex {
             };
             let (is_named, is_whole) = (!noted["name"].is_null(), keys.max(0) == rows);
             ((is_named || is_whole) && footer.schema().fields().find(&name).is_none())
-                .then_some(Self { name, is_named, is_whole, next, step })
+                .then_some(Self { name, is_named, is_whole, start, step })
         };
         index_columns.iter().enumerate().filter_map(index).collect()
     }
 
-    pub fn skip(&mut self, rows: i64) {
-        self.next = self.next.wrapping_add(rows.wrapping_mul(self.step));
-    }
-
-    /// The keys of the next rows that `runs` select.
-    pub fn read(&mut self, runs: &[RowSelector]) -> Int64Array {
-        let mut keys = Vec::new();
-        for run in runs {
-            let rows = run.row_count as i64;
-            if !run.skip {
-                keys.extend(
-                    (0..rows).map(|row| self.next.wrapping_add(row.wrapping_mul(self.step))),
-                );
-            }
-            self.skip(rows);
-        }
-        keys.into()
+    /// The keys of the rows at these `positions` in the file.
+    pub fn keys_at(&self, positions: &Int64Array) -> Int64Array {
+        positions.unary(|row| self.start.wrapping_add(row.wrapping_mul(self.step)))
     }
 
     /// For one that is not whole.

@@ -38,12 +38,8 @@ mod library_column;
 mod names;
 mod page_reader;
 mod pages;
-<<<<<<< main
 mod partition;
-||||||| base
-=======
 mod positions;
->>>>>>> growth
 mod prune;
 mod requests;
 mod row_filter;
@@ -87,13 +83,9 @@ pub use self::julian::Calendar;
 pub use self::kept::Kept;
 pub use self::names::{Renamed, check_belongs, check_distinct};
 pub use self::page_reader::verify_pages;
-<<<<<<< main
 pub use self::partition::{NULL_OF_DUCKDB, Partition, names_a_period};
-||||||| base
-=======
 use self::positions::PickedRows;
 pub use self::positions::columns_at;
->>>>>>> growth
 use self::prune::{Pruner, Wanted};
 use self::row_filter::RowFilter;
 use self::row_group::{Progress, RowGroupScan};

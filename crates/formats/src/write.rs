@@ -46,13 +46,7 @@ use crate::intervals::Form;
 use pivotwell_runtime::batch::cast_strictly;
 use pivotwell_runtime::disk::unwritable;
 use pivotwell_runtime::failure::raise;
-<<<<<<< main
 use pivotwell_runtime::nul_bytes::check_no_nul;
-use pivotwell_runtime::pace::Pace;
-||||||| base
-use pivotwell_runtime::pace::Pace;
-=======
->>>>>>> growth
 
 /// The type of the one column of the result.
 pub const WRITTEN_FILE: DataType = DataType::Binary;
@@ -141,6 +135,9 @@ pub async fn write_files(
             Some(batch) if batch.num_rows() == 0 => continue,
             batch => batch.map(|batch| named(batch, &schema)).transpose()?,
         };
+        if let Some(batch) = batch.as_ref().filter(|_| refuses_nul) {
+            check_no_nul(batch, &schema).map_err(|error| raise(Failure::Query(error)))?;
+        }
         let is_last = match &batch {
             Some(batch) => {
                 let is_small =
@@ -161,42 +158,6 @@ pub async fn write_files(
             apart.write(strays, true).await?;
             written.append(&mut apart.written);
         }
-<<<<<<< main
-        let batch = named(batch, &schema)?;
-        if refuses_nul {
-            check_no_nul(&batch, &schema).map_err(|error| raise(Failure::Query(error)))?;
-        }
-        let mut writer = open.take().map_or_else(begin, Ok)?;
-        writer.append(&batch, &reservation)?;
-        if writer.bytes_written() < LARGEST_FILE_BYTES
-            && writer.footer_bytes() < LARGEST_FOOTER_BYTES
-        {
-            open = Some(writer);
-        } else {
-            written.push(writer.finish(&reservation).await?);
-        }
-        pace.tick().await;
-    }
-    drop(batches);
-    if let Some(writer) = open {
-        written.push(writer.finish(&reservation).await?);
-||||||| base
-        let mut writer = open.take().map_or_else(begin, Ok)?;
-        writer.append(&named(batch, &schema)?, &reservation)?;
-        if writer.bytes_written() < LARGEST_FILE_BYTES
-            && writer.footer_bytes() < LARGEST_FOOTER_BYTES
-        {
-            open = Some(writer);
-        } else {
-            written.push(writer.finish(&reservation).await?);
-        }
-        pace.tick().await;
-    }
-    drop(batches);
-    if let Some(writer) = open {
-        written.push(writer.finish(&reservation).await?);
-=======
->>>>>>> growth
     }
     written.append(&mut files.written);
     let encoded = written.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>();

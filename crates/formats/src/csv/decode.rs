@@ -2,42 +2,24 @@
 
 use std::sync::Arc;
 
-<<<<<<< main
-use arrow::array::{ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use memchr::{memchr, memchr2};
-use pivotwell_protocol::{Csv, Error, File, Result, SqlState, causes};
-||||||| base
-use arrow::array::{ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use memchr::{memchr, memchr2};
-use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
-=======
 use arrow::array::{
     Array, ArrayRef, Date32Array, RecordBatch, StringViewArray, StringViewBuilder,
     TimestampMicrosecondArray,
 };
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
+use datafusion::common::DataFusionError;
 use memchr::{memchr, memchr2, memchr3};
 use pivotwell_calendar::{Written, Zone, read_timestamp};
-use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
->>>>>>> growth
+use pivotwell_protocol::{Csv, Error, Failure, File, Result, SqlState, causes};
 
-<<<<<<< main
 use super::folders::check_against_folder;
 use super::infer::{Candidates, keeps};
-use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
-||||||| base
-use super::infer::keeps;
-use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
-=======
-use super::infer::keeps;
 use super::{
     OtherDelimiters, Record, bad_line, closing_quote, first_record, is_escape, text_format,
 };
->>>>>>> growth
 use crate::scan::{Cast, Rules};
 use pivotwell_runtime::batch::{batch_of, is_json};
+use pivotwell_runtime::failure::raise;
 
 const SHOWN_CHARS: usize = 60;
 /// As many as PostgreSQL's protocol can count.
@@ -79,10 +61,12 @@ impl Decoder {
         let places = in_records.map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
         let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
-<<<<<<< main
+        let mut zone = Zone::named(&csv.time_zone).unwrap_or_default();
+        zone.day_first = csv.day_first;
         Ok(Self {
             csv,
             cast,
+            zone,
             output,
             columns: read,
             rules,
@@ -102,25 +86,6 @@ impl Decoder {
     pub fn using(mut self, used: impl Fn(&usize) -> bool) -> Self {
         self.are_used = (0..self.rules.len()).map(|at| used(&at)).collect();
         self
-||||||| base
-        Ok(Self { csv, cast, output, rules, positions, places, absent, texts, lines, unquoted })
-=======
-        let mut zone = Zone::named(&csv.time_zone).unwrap_or_default();
-        zone.day_first = csv.day_first;
-        Ok(Self {
-            csv,
-            cast,
-            zone,
-            output,
-            rules,
-            positions,
-            places,
-            absent,
-            texts,
-            lines,
-            unquoted,
-        })
->>>>>>> growth
     }
 
     /// The records that follow are of a file with this header. A part that begins with it need not say.
@@ -171,25 +136,14 @@ impl Decoder {
                     true => text == csv.null.as_bytes(),
                     false => csv.quotes_whole_fields && !keeps_spaces && is_blank(text, csv),
                 };
-<<<<<<< main
-                let value = value.filter(|text| !is_null(text));
-                let is_verbatim = keeps_spaces || is_json(output.field(place).data_type());
-                let value = value.map(|it| if is_verbatim { it } else { it.trim_ascii() });
-||||||| base
-                let value = value.filter(|text| !is_null(text));
-                let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
-=======
                 let value = match value {
                     None => rules[place].forces_not_null.then_some(csv.null.as_bytes()),
                     some => some.filter(|text| !is_null(text)),
                 };
                 // An escape can spell a NUL.
                 is_text &= !csv.is_text_format || value.is_none_or(|it| !it.contains(&0));
-                // A `json` is a struct of one text.
-                let keeps_spaces = keeps_spaces
-                    || matches!(output.field(place).data_type(), DataType::Struct(it) if it.len() == 1);
-                let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
->>>>>>> growth
+                let is_verbatim = keeps_spaces || is_json(output.field(place).data_type());
+                let value = value.map(|it| if is_verbatim { it } else { it.trim_ascii() });
                 let value = value.map(str::from_utf8).transpose();
                 is_text &= value.is_ok();
                 texts[place].append_option(value.unwrap_or_default());
@@ -227,7 +181,8 @@ impl Decoder {
 
     /// The rows since the last call.
     pub fn finish(&mut self, file: &File) -> Result<RecordBatch> {
-        let (lines, is_load) = (std::mem::take(&mut self.lines), !self.csv.quotes_whole_fields);
+        let lines = std::mem::take(&mut self.lines);
+        let load_zone = (!self.csv.quotes_whole_fields).then_some(&self.zone);
         let columns = self.texts.iter_mut().zip(self.columns.fields()).zip(&self.rules);
         let columns = columns.zip(&self.are_used).map(|(((texts, column), rules), &is_used)| {
             let texts = texts.finish();
@@ -243,41 +198,8 @@ impl Decoder {
                     "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
                 ));
             }
-<<<<<<< main
-            convert(texts, column, *rules, self.cast, is_load, file, &lines)
-||||||| base
-            convert(&texts, column, self.cast).map_err(|cause| {
-                let fails = |row: &usize| convert(&texts.slice(*row, 1), column, self.cast).is_err();
-                let row = (0..lines.len()).find(fails);
-                row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
-            })
-=======
-            convert(&texts, column, self.cast, &self.zone).map_err(|cause| {
-                let fails = |row: &usize| convert(&texts.slice(*row, 1), column, self.cast, &self.zone).is_err();
-                let row = (0..lines.len()).find(fails);
-                row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
-            })
->>>>>>> growth
+            convert(texts, column, *rules, self.cast, load_zone, file, &lines)
         });
-<<<<<<< main
-||||||| base
-        let columns: Vec<_> = columns.collect::<Result<_>>()?;
-        let columns = columns.into_iter().zip(&self.rules).zip(self.output.fields());
-        let columns =
-            columns.map(|((it, rules), column)| rules.apply(it, column.name(), &file.location));
-=======
-        let columns: Vec<_> = columns.collect::<Result<_>>()?;
-        let columns = columns.into_iter().zip(&self.rules).zip(self.output.fields());
-        let columns = columns.map(|((values, rules), column)| {
-            rules.apply(values.clone(), column.name(), &file.location).map_err(|of_all| {
-                let of_row = |(row, line)| {
-                    let place = format!("line {line} of {}", file.location);
-                    rules.apply(values.slice(row, 1), column.name(), &place).err()
-                };
-                lines.iter().enumerate().find_map(of_row).unwrap_or(of_all)
-            })
-        });
->>>>>>> growth
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
@@ -460,20 +382,29 @@ fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
     into.extend_from_slice(quoted);
 }
 
-<<<<<<< main
 /// Casts the `texts` and applies the `rules`. If that fails, it goes row by row to name the line.
 fn convert(
     texts: StringViewArray,
     column: &Field,
     rules: Rules,
     cast: Cast,
-    is_load: bool,
+    load_zone: Option<&Zone>,
     file: &File,
     lines: &[u64],
 ) -> Result<ArrayRef> {
+    let day_first = load_zone.is_some_and(|zone| zone.day_first);
     let read = |texts: StringViewArray| {
+        let values = load_zone.and_then(|zone| read_in_zone(&texts, column.data_type(), zone));
         let texts: ArrayRef = Arc::new(texts);
-        cast(&texts, column.data_type()).map(|values| if rules.stays_text { texts } else { values })
+        let values = match values {
+            Some(values) => values.map_err(|error| raise(Failure::Query(error)))?,
+            // `cast` reads the month first, and would refuse what the session's own cast takes.
+            None if rules.stays_text && day_first && has_dates(column.data_type()) => {
+                return Ok(texts);
+            }
+            None => cast(&texts, column.data_type())?,
+        };
+        Ok::<_, DataFusionError>(if rules.stays_text { texts } else { values })
     };
     let error_in = |(row, &line): (usize, &u64)| match read(texts.slice(row, 1)) {
         Ok(value) => {
@@ -483,7 +414,9 @@ fn convert(
             let error = unfit(texts.value(row), column, file, line);
             let own = causes(&cause).find_map(|it| it.downcast_ref::<Error>());
             let state = own
-                .filter(|_| rules.stays_text || is_load && column.data_type().is_temporal())
+                .filter(|_| {
+                    rules.stays_text || load_zone.is_some() && column.data_type().is_temporal()
+                })
                 .map_or(error.state, |it| it.state);
             Some(Error { state, ..error })
         }
@@ -491,12 +424,10 @@ fn convert(
     let all = read(texts.clone()).map_err(Error::internal);
     all.and_then(|values| rules.apply(values, column.name(), &file.location))
         .map_err(|cause| lines.iter().enumerate().find_map(error_in).unwrap_or(cause))
-||||||| base
-fn convert(texts: &StringViewArray, column: &Field, cast: Cast) -> Result<ArrayRef> {
-    cast(&(Arc::new(texts.clone()) as ArrayRef), column.data_type()).map_err(Error::internal)
-=======
-/// Dates and timestamps are read here, since `cast` knows no session.
-fn convert(texts: &StringViewArray, column: &Field, cast: Cast, zone: &Zone) -> Result<ArrayRef> {
+}
+
+/// The dates and timestamps of a load, which `cast` cannot read since it knows no session. `None` for other types.
+fn read_in_zone(texts: &StringViewArray, to: &DataType, zone: &Zone) -> Option<Result<ArrayRef>> {
     fn read<T, A: FromIterator<Option<T>>>(
         texts: &StringViewArray,
         zone: &Zone,
@@ -505,17 +436,25 @@ fn convert(texts: &StringViewArray, column: &Field, cast: Cast, zone: &Zone) -> 
         let one = |text| take(read_timestamp(text, "timestamp", zone.day_first)?);
         texts.iter().map(|text| text.map(one).transpose()).collect()
     }
-    Ok(match column.data_type() {
-        DataType::Date32 => Arc::new(read::<_, Date32Array>(texts, zone, |it| it.date())?),
+    Some(match to {
+        DataType::Date32 => {
+            read::<_, Date32Array>(texts, zone, |it| it.date()).map(|dates| Arc::new(dates) as _)
+        }
         DataType::Timestamp(TimeUnit::Microsecond, shown_in) => {
             let micros =
                 |it: Written| if shown_in.is_some() { it.instant(zone) } else { it.clock() };
-            let times: TimestampMicrosecondArray = read(texts, zone, micros)?;
-            Arc::new(times.with_timezone_opt(shown_in.clone()))
+            read::<_, TimestampMicrosecondArray>(texts, zone, micros)
+                .map(|times| Arc::new(times.with_timezone_opt(shown_in.clone())) as _)
         }
-        other => cast(&(Arc::new(texts.clone()) as ArrayRef), other).map_err(Error::internal)?,
+        _ => return None,
     })
->>>>>>> growth
+}
+
+fn has_dates(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item) => has_dates(item.data_type()),
+        other => matches!(other, DataType::Date32 | DataType::Date64 | DataType::Timestamp(..)),
+    }
 }
 
 fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {

@@ -17,14 +17,8 @@ use super::library_column::LibraryColumn;
 use super::prune::Wanted;
 use super::row_list::{RowList, UnreadRows};
 use super::stored_form::expand;
-<<<<<<< main
-use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
-use crate::pandas::{RangeIndex, check_is_no_period};
-||||||| base
-use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
-=======
 use super::{Shape, infinity, julian, positions};
->>>>>>> growth
+use crate::pandas::check_is_no_period;
 use pivotwell_runtime::batch::change_deeply;
 
 /// The scan's fields in one row group. Each is opened when it is first read, and is then read for
@@ -38,76 +32,17 @@ pub(super) struct Columns {
     open: Vec<Option<(Decoder, Option<Claims>)>>,
 }
 
-<<<<<<< main
-enum Origin {
-    Constant,
-    Index(RangeIndex),
-||||||| base
-enum Origin {
-    Constant,
-=======
 enum Decoder {
->>>>>>> growth
     Flat(Box<FlatColumn>),
     Library(Box<LibraryColumn>),
 }
 
 impl Columns {
-<<<<<<< main
-    pub fn new(
-        file: &OpenFile,
-        row_group: usize,
-        rows: RowSelection,
-        wanted: &[usize],
-        shape: &Shape,
-    ) -> Result<Self> {
-        let (mut fields, mut others) = (Vec::new(), Vec::new());
-        for &field in wanted {
-            let Some(root) = file.binding.roots[field] else {
-                let index = file.binding.indexes[field].clone().map(|mut index| {
-                    let earlier = &file.footer.metadata().row_groups()[..row_group];
-                    earlier.iter().for_each(|group| index.skip(group.num_rows()));
-                    Origin::Index(index)
-                });
-                fields.push((field, index.unwrap_or(Origin::Constant)));
-                continue;
-            };
-            let (column, written) =
-                (file.binding.stored.columns.field(field), file.footer.schema().field(root));
-            check_is_no_period(column, written, &file.handle.file().location).map_err(fail)?;
-            let open =
-                || FlatColumn::open(&file.handle, &file.footer, row_group, root, shape.pool_bytes);
-            match if shape.splits_pages { None } else { file.handle.decode(open)? } {
-                Some(column) => fields.push((field, Origin::Flat(Box::new(column)))),
-                None => others.push((field, root)),
-            }
-||||||| base
-    pub fn new(
-        file: &OpenFile,
-        row_group: usize,
-        rows: RowSelection,
-        wanted: &[usize],
-        shape: &Shape,
-    ) -> Result<Self> {
-        let (mut fields, mut others) = (Vec::new(), Vec::new());
-        for &field in wanted {
-            let Some(root) = file.binding.roots[field] else {
-                fields.push((field, Origin::Constant));
-                continue;
-            };
-            let open =
-                || FlatColumn::open(&file.handle, &file.footer, row_group, root, shape.pool_bytes);
-            match if shape.splits_pages { None } else { file.handle.decode(open)? } {
-                Some(column) => fields.push((field, Origin::Flat(Box::new(column)))),
-                None => others.push((field, root)),
-            }
-=======
     /// Also returns the wanted rows.
     pub fn new(file: &OpenFile, wanted: &Wanted) -> Result<(Self, UnreadRows)> {
         if u32::try_from(wanted.rows.row_count() + wanted.rows.skipped_row_count()).is_err() {
             let what = format!("a row group of over 2^32 rows in {}", file.handle.file().location);
             return Err(fail(Error::unsupported(what)));
->>>>>>> growth
         }
         let (rows, open) = (UnreadRows::of_selection(&wanted.rows), file.binding.roots.iter());
         let open = open.map(|_| None).collect();
@@ -136,24 +71,39 @@ impl Columns {
         shape: &Shape,
     ) -> Result<ArrayRef> {
         if shape.scan.position_field == Some(field) {
-            return Ok(positions::of_rows(self.position, rows));
+            return Ok(Arc::new(positions::of_rows(self.position, rows)));
         }
         let data_type = shape.scan.fields.field(field).data_type();
         let name = file.binding.stored.columns.field(field).name();
+        let (location, unproven) = (&file.handle.file().location, &file.binding.unproven[field]);
         let conform = |column| in_type(column, data_type, file, field);
-        let obey_rules = |column| {
-            file.binding.rules[field]
-                .apply(column, name, &file.handle.file().location)
-                .map_err(fail)
+        let constant = || conform(file.binding.constants[field].to_array_of_size(rows.len())?);
+        let as_meant = |column| {
+            let column = in_gregorian(column, file, field)?;
+            let Some(partition) = unproven else { return conform(column) };
+            let Stored { columns, cast, .. } = &*file.binding.stored;
+            partition.check(&column, columns.field(field), *cast, location).map_err(fail)?;
+            constant()
         };
+        let obey_rules =
+            |column| file.binding.rules[field].apply(column, name, location).map_err(fail);
         let Some(root) = file.binding.roots[field] else {
-            return obey_rules(conform(
-                file.binding.constants[field].to_array_of_size(rows.len())?,
-            )?);
+            return obey_rules(match &file.binding.indexes[field] {
+                None => constant()?,
+                Some(index) if !index.is_whole => return Err(fail(index.lost_in(location))),
+                Some(index) => {
+                    let earlier = &file.footer.metadata().row_groups()[..self.row_group];
+                    let first = earlier.iter().map(|it| it.num_rows()).fold(0, i64::wrapping_add);
+                    as_meant(Arc::new(index.keys_at(&positions::of_rows(first as u64, rows))))?
+                }
+            });
         };
         let open = match self.open[field].take() {
             Some(open) => open,
             None => {
+                let (column, written) =
+                    (file.binding.stored.columns.field(field), file.footer.schema().field(root));
+                check_is_no_period(column, written, location).map_err(fail)?;
                 (self.decoder(root, rows, file, shape)?, Claims::of(file, self.row_group, root))
             }
         };
@@ -167,77 +117,18 @@ impl Columns {
             infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
         };
         obey_rules(match decoder {
-            Decoder::Library(column) => conform(checked(column.read(rows, file)?)?)?,
+            Decoder::Library(column) => as_meant(checked(column.read(rows, file)?)?)?,
             Decoder::Flat(flat) => {
                 let column = checked(file.handle.decode(|| flat.read(rows))?)?;
-                let is_as_written =
-                    !data_type.is_floating() && file.binding.calendars[field].is_empty();
+                let is_as_written = !data_type.is_floating()
+                    && file.binding.calendars[field].is_empty()
+                    && unproven.is_none();
                 match flat.data_type() == data_type && is_as_written {
                     true => column,
-                    false => conform(expand(&column, flat.data_type())?)?,
+                    false => as_meant(expand(&column, flat.data_type())?)?,
                 }
-<<<<<<< main
-                infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
-            };
-            let conform = |column| in_type(column, data_type, file, *field);
-            let constant = || conform(file.binding.constants[*field].to_array_of_size(rows)?);
-            let unproven = &file.binding.unproven[*field];
-            let read = |column| {
-                let column = in_gregorian(column, file, *field)?;
-                let Some(partition) = unproven else { return conform(column) };
-                let Stored { columns, cast, .. } = &*file.binding.stored;
-                partition.check(&column, columns.field(*field), *cast, location).map_err(fail)?;
-                constant()
-            };
-            let column = match origin {
-                Origin::Constant => constant()?,
-                Origin::Index(index) if !index.is_whole => {
-                    return Err(fail(index.lost_in(location)));
-                }
-                Origin::Index(index) => read(Arc::new(index.read(&runs)))?,
-                Origin::Library(position) => read(checked(stored[*position].clone())?)?,
-                Origin::Flat(flat) => {
-                    let column = checked(file.handle.decode(|| flat.read(&runs, rows))?)?;
-                    let is_as_written = !data_type.is_floating()
-                        && file.binding.calendars[*field].is_empty()
-                        && unproven.is_none();
-                    match flat.data_type() == data_type && is_as_written {
-                        true => column,
-                        false => read(expand(&column, flat.data_type())?)?,
-                    }
-                }
-            };
-            let column = file.binding.rules[*field].apply(column, name, location);
-            columns[*field] = Some(column.map_err(fail)?);
-        }
-        Ok((columns, rows))
-||||||| base
-                infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
-            };
-            let conform = |column| in_type(column, data_type, file, *field);
-            let column = match origin {
-                Origin::Constant => {
-                    conform(file.binding.constants[*field].to_array_of_size(rows)?)?
-                }
-                Origin::Library(position) => conform(checked(stored[*position].clone())?)?,
-                Origin::Flat(flat) => {
-                    let column = checked(file.handle.decode(|| flat.read(&runs, rows))?)?;
-                    let is_as_written =
-                        !data_type.is_floating() && file.binding.calendars[*field].is_empty();
-                    match flat.data_type() == data_type && is_as_written {
-                        true => column,
-                        false => conform(expand(&column, flat.data_type())?)?,
-                    }
-                }
-            };
-            let column = file.binding.rules[*field].apply(column, name, location);
-            columns[*field] = Some(column.map_err(fail)?);
-        }
-        Ok((columns, rows))
-=======
             }
         })
->>>>>>> growth
     }
 
     fn decoder(

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array};
+use arrow::array::Int64Array;
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Result, internal_datafusion_err};
 use parquet::arrow::arrow_reader::RowSelection;
@@ -27,12 +27,12 @@ pub fn columns_at(table: &Schema, fields: &[usize]) -> Result<Schema> {
 }
 
 /// The positions of `rows` of the row group that begins at `first`.
-pub(super) fn of_rows(first: u64, rows: &RowList) -> ArrayRef {
-    let position = |row: u32| (first + u64::from(row)) as i64;
-    Arc::new(Int64Array::from(match rows {
+pub(super) fn of_rows(first: u64, rows: &RowList) -> Int64Array {
+    let position = |row: u32| first.wrapping_add(row.into()) as i64;
+    Int64Array::from(match rows {
         RowList::Range(rows) => rows.clone().map(position).collect::<Vec<_>>(),
         RowList::Listed(rows) => rows.iter().copied().map(position).collect(),
-    }))
+    })
 }
 
 /// The rows that a scan is confined to by their positions. By default it is not.

@@ -23,12 +23,13 @@ const ONLY_IN_FOLDERS: &str = "pivotwell:only_in_folders";
 const UNTYPED: &str = "pivotwell:untyped";
 const STAYS_TEXT: &str = "pivotwell:stays_text";
 const ADDED: &str = "pivotwell:added";
-const ALL: [&str; 10] = [
+const ALL: [&str; 11] = [
     REQUIRED,
     LENGTH,
     PADDED,
     INFERRED_FROM_FOLDERS,
     FORCES_NULL,
+    FORCES_NOT_NULL,
     NAME,
     ONLY_IN_FOLDERS,
     UNTYPED,
@@ -49,7 +50,8 @@ pub struct Rules {
     pub is_inferred_from_folders: bool,
     /// `FORCE_NULL` of `COPY`: in CSV, the NULL text is NULL even if it is quoted.
     pub forces_null: bool,
-<<<<<<< main
+    /// `FORCE_NOT_NULL` of `COPY`: in CSV, the NULL text is a value even if it is not quoted.
+    pub forces_not_null: bool,
     /// Whether it is a `name`, whose values are cut to [`NAME_BYTES`].
     pub is_name: bool,
     /// In CSV: records have no field for it.
@@ -60,11 +62,6 @@ pub struct Rules {
     pub stays_text: bool,
     /// In CSV: the first file lacks it. A file that may have renamed it fails only the scans that use it.
     pub is_added: bool,
-||||||| base
-=======
-    /// `FORCE_NOT_NULL` of `COPY`: in CSV, the NULL text is a value even if it is not quoted.
-    pub forces_not_null: bool,
->>>>>>> growth
 }
 
 impl Rules {
@@ -76,16 +73,12 @@ impl Rules {
             is_padded: notes.contains_key(PADDED),
             is_inferred_from_folders: notes.contains_key(INFERRED_FROM_FOLDERS),
             forces_null: notes.contains_key(FORCES_NULL),
-<<<<<<< main
+            forces_not_null: notes.contains_key(FORCES_NOT_NULL),
             is_name: notes.contains_key(NAME),
             is_only_in_folders: notes.contains_key(ONLY_IN_FOLDERS),
             is_untyped: notes.contains_key(UNTYPED),
             stays_text: notes.contains_key(STAYS_TEXT),
             is_added: notes.contains_key(ADDED),
-||||||| base
-=======
-            forces_not_null: notes.contains_key(FORCES_NOT_NULL),
->>>>>>> growth
         }
     }
 
@@ -96,16 +89,12 @@ impl Rules {
             (PADDED, self.is_padded.then(String::new)),
             (INFERRED_FROM_FOLDERS, self.is_inferred_from_folders.then(String::new)),
             (FORCES_NULL, self.forces_null.then(String::new)),
-<<<<<<< main
+            (FORCES_NOT_NULL, self.forces_not_null.then(String::new)),
             (NAME, self.is_name.then(String::new)),
             (ONLY_IN_FOLDERS, self.is_only_in_folders.then(String::new)),
             (UNTYPED, self.is_untyped.then(String::new)),
             (STAYS_TEXT, self.stays_text.then(String::new)),
             (ADDED, self.is_added.then(String::new)),
-||||||| base
-=======
-            (FORCES_NOT_NULL, self.forces_not_null.then(String::new)),
->>>>>>> growth
         ];
         let notes = notes.into_iter().filter_map(|(key, note)| Some((key.to_owned(), note?)));
         column.clone().with_metadata(notes.chain(column.metadata().clone()).collect())
@@ -118,23 +107,10 @@ impl Rules {
         }
         let bare = columns.fields().iter().map(|column| {
             let mut column = Field::clone(column);
-<<<<<<< main
             if Self::of(&column).stays_text {
                 column.set_data_type(DataType::Utf8View);
             }
             column.metadata_mut().retain(|key, _| !ALL.contains(&key.as_str()));
-||||||| base
-            let is_rule = |key: &str| {
-                [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL].contains(&key)
-            };
-            column.metadata_mut().retain(|key, _| !is_rule(key));
-=======
-            let is_rule = |key: &str| {
-                [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL, FORCES_NOT_NULL]
-                    .contains(&key)
-            };
-            column.metadata_mut().retain(|key, _| !is_rule(key));
->>>>>>> growth
             column
         });
         Schema::new(bare.collect::<Vec<_>>()).into()
