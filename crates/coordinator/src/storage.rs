@@ -40,16 +40,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Period, ReplicaRecord, SignOfLife, unproven};
-<<<<<<< main
 use pivotwell_protocol::{EpochId, FileId, QueryId, Result};
-use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
-||||||| base
-use pivotwell_protocol::{EpochId, QueryId, Result};
-use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
-=======
-use pivotwell_protocol::{EpochId, QueryId, Result};
 use pivotwell_replication::{Activity, Discrepancies, MOST_REPLICAS, Transfer};
->>>>>>> growth
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -58,14 +50,8 @@ use self::in_transit::InTransit;
 use self::local_record::LocalRecordFile;
 use self::proof::Finding;
 pub use self::proof::Proof;
-<<<<<<< main
-use self::reading::Listings;
-use self::shared_making::SharedMaking;
-||||||| base
-use self::reading::Listings;
-=======
 use self::reading::Snapshots;
->>>>>>> growth
+use self::shared_making::SharedMaking;
 use self::writing::Unlisted;
 pub use self::writing::{Write, lost_file};
 use crate::blocking::blocking;
@@ -104,22 +90,16 @@ struct Shared {
     earlier_queries: Mutex<Option<(Period, BTreeSet<QueryId>)>>,
     /// The last that was made for a commit. Held while another is.
     last_record: Mutex<Option<Arc<ReplicaRecord>>>,
-    /// Among a million files, making one takes gigabytes.
-    snapshots: SharedMaking<ReplicaRecord>,
+    /// Among a million files, making one takes seconds.
+    replica_snapshot: SharedMaking<ReplicaRecord>,
     /// Bounds the snapshots in memory after an upgrade, whose first set has every disk.
     senders: Semaphore,
     /// The latest revision of its own that this coordinator has confirmed.
     confirmed: Mutex<u64>,
     review_wanted: Notify,
     writes: Mutex<Writes>,
-<<<<<<< main
-    listings: Mutex<Listings>,
-    in_transit: Mutex<InTransit>,
-||||||| base
-    listings: Mutex<Listings>,
-=======
     snapshots: Mutex<Snapshots>,
->>>>>>> growth
+    in_transit: Mutex<InTransit>,
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
     reporting: Mutex<()>,
     has_lease: AtomicBool,
@@ -159,7 +139,7 @@ impl Storage {
             has_lapsed: AtomicBool::default(),
             earlier_queries: Mutex::default(),
             last_record: Mutex::default(),
-            snapshots: SharedMaking::new(),
+            replica_snapshot: SharedMaking::new(),
             senders: Semaphore::new(2 * MOST_REPLICAS),
             confirmed: Mutex::default(),
             review_wanted: Notify::new(),
@@ -173,14 +153,8 @@ impl Storage {
             looking: Mutex::default(),
             roster: Mutex::default(),
             writes,
-<<<<<<< main
-            listings,
-            in_transit: Mutex::default(),
-||||||| base
-            listings,
-=======
             snapshots,
->>>>>>> growth
+            in_transit: Mutex::default(),
             reporting,
             has_lease,
             discrepancies: Mutex::default(),

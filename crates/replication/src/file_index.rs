@@ -125,6 +125,11 @@ impl FileIndex {
         self.files.get(&id)
     }
 
+    pub fn written_by(&self, write: WriteId) -> impl Iterator<Item = &StoredFile> {
+        let [first, last] = [0, u64::MAX].map(|part| FileId { write, part });
+        self.files.range(first..=last).map(|(_, file)| file)
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = (&Placement, &PlacementGroup)> {
         self.groups.iter().map(|(placement, group)| (&**placement, group))
     }

@@ -34,6 +34,6 @@ pub use history::{History, Standing, Witness};
 pub use merging::{SmallFiles, last_to_merge, to_merge};
 pub use proof::{Evidence, LocalRecord, Origin, Report, Verdict, judge, renews};
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};
-pub use retirement::last_holders;
+pub use retirement::{copies_when_kept, last_holders};
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};
 pub use seen_commits::{LoggedCommit, SeenCommits};

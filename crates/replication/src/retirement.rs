@@ -9,6 +9,12 @@ use pivotwell_protocol::{DiskId, Health};
 
 use crate::{Presence, Survey};
 
+/// A file that is only kept, for a query, a backup or a write, does with one copy on each worker that
+/// stays, since no statement can lower its count.
+pub fn copies_when_kept(copies: usize, staying_workers: usize) -> usize {
+    copies.min(staying_workers.max(1))
+}
+
 /// The disks that have, or may have, a copy of a file of which no disk that stays has a good one.
 ///
 /// A file that the survey has not looked at may be such a file. Of the disks that are present, only those

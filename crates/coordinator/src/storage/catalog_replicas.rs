@@ -253,17 +253,11 @@ impl Storage {
         Ok(record)
     }
 
-<<<<<<< main
     fn snapshot(&self) -> Result<Arc<ReplicaRecord>> {
         let catalog = &self.0.catalog;
-        self.0.snapshots.get(|| catalog.while_proven(|| catalog.replica_record(None)))
-||||||| base
-    /// Replaces the records of a replica that has many by one snapshot.
-    pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
-        let snapshot =
-            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.replica_record(None)));
-        self.send_record(&member.holder, &member.replica, &snapshot.await?).await
-=======
+        self.0.replica_snapshot.get(|| catalog.while_proven(|| catalog.replica_record(None)))
+    }
+
     /// Replaces the records of the replicas that have many by one snapshot.
     pub(super) async fn shorten_replicas(&self, set: &ReplicaSet) -> Result<()> {
         let disk_of = |worker| self.0.disk_registry.borrow().disk_of(worker).cloned();
@@ -272,18 +266,9 @@ impl Storage {
         if long.is_empty() || !self.is_keeper() {
             return Ok(());
         }
-        let snapshot =
-            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.replica_record(None)));
-        let snapshot = Arc::new(snapshot.await?);
+        let snapshot = self.blocking(Self::snapshot).await?;
         let sending = long.iter().map(|it| self.send_record(&it.holder, &it.replica, &snapshot));
         futures::future::join_all(sending).await.into_iter().collect()
->>>>>>> growth
-    }
-
-    /// Replaces the records of a replica that has many by one snapshot.
-    pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
-        let snapshot = self.blocking(Self::snapshot);
-        self.send_record(&member.holder, &member.replica, &*snapshot.await?).await
     }
 
     /// `before` is what the disk last said.

@@ -4,17 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-<<<<<<< main
 use pivotwell_catalog::{Author, Catalog, Commit, disks_changed, missing_commit, unproven};
-use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
-||||||| base
-use pivotwell_catalog::{Catalog, Commit, disks_changed, unproven};
-use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
-=======
-use pivotwell_catalog::{Catalog, Commit, disks_changed, unproven};
 use pivotwell_protocol::{Error, Result, Term, WriteId};
 use pivotwell_snapshot::WrittenFile;
->>>>>>> growth
 
 use super::Storage;
 use super::writing::Write;
@@ -66,7 +58,6 @@ impl Committing {
     /// Goes on to its end, whether or not anyone waits. `term` is that of a query that ends with it.
     pub async fn commit(mut self, author: Option<Author>, term: Option<Term>) -> Result<()> {
         let committing = tokio::spawn(async move {
-<<<<<<< main
             let mut is_in_doubt = false;
             let outcome = loop {
                 let recoveries = self.catalog.recoveries();
@@ -84,30 +75,6 @@ impl Committing {
                         break Err(error.in_doubt(&missing_commit().message));
                     }
                     outcome => break outcome,
-||||||| base
-            loop {
-                let writes = self.writes.iter().map(|write| write.checked()).collect();
-                let commit = Commit { writes, term, files: self.files.clone() };
-                let catalog = self.catalog.clone();
-                match self.storage.blocking(move |_| catalog.commit(&commit)).await {
-                    Err(error) if error == disks_changed() => self.secure().await?,
-                    Err(error) if error == unproven() => self.storage.await_catalog().await?,
-                    outcome => break outcome?,
-=======
-            loop {
-                let writes = self.writes.iter().map(|write| write.checked()).collect();
-                let commit = Commit {
-                    writes,
-                    term,
-                    files: self.files.clone(),
-                    gathered: self.gathered.clone(),
-                };
-                let catalog = self.catalog.clone();
-                match self.storage.blocking(move |_| catalog.commit(&commit)).await {
-                    Err(error) if error == disks_changed() => self.secure().await?,
-                    Err(error) if error == unproven() => self.storage.await_catalog().await?,
-                    outcome => break outcome?,
->>>>>>> growth
                 }
             };
             outcome?;
@@ -119,7 +86,13 @@ impl Committing {
     async fn try_to_commit(&mut self, author: &Option<Author>, term: Option<Term>) -> Result<()> {
         loop {
             let writes = self.writes.iter().map(|write| write.checked()).collect();
-            let commit = Commit { author: author.clone(), writes, term, files: self.files.clone() };
+            let commit = Commit {
+                author: author.clone(),
+                writes,
+                term,
+                files: self.files.clone(),
+                gathered: self.gathered.clone(),
+            };
             let catalog = self.catalog.clone();
             match self.storage.blocking(move |_| catalog.commit(&commit)).await {
                 Err(error) if error == disks_changed() => self.secure().await?,

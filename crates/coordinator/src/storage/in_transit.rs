@@ -1,37 +1,36 @@
 //! Keeps the files of queries that have been taken over, or wait to be.
 //!
-//! Only a query's first owner pins its files. For the others, the keeper reads from each journal
-//! which files the query began with.
+//! Nobody pins a query's files while it has no owner. So the keeper reads from each journal which
+//! revisions of which tables the query began with.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use pivotwell_catalog::{Catalog, Manifest};
-use pivotwell_protocol::{FileId, QueryId, Result};
+use pivotwell_catalog::Catalog;
+use pivotwell_protocol::{QueryId, Result};
 
-use crate::driver::stored_files_of;
+use crate::driver::stored_tables_of;
 
+/// The tables of each query, each with its revision.
 #[derive(Default)]
-pub(super) struct InTransit(HashMap<QueryId, HashSet<FileId>>);
+pub(super) struct InTransit(HashMap<QueryId, Vec<(i64, u64)>>);
 
 impl InTransit {
     /// It waits for the catalog.
     pub fn catch_up(&mut self, catalog: &Catalog) -> Result<()> {
         let mut known = std::mem::take(&mut self.0);
         for query in catalog.roll()?.queries_in_transit() {
-            let files = match known.remove(&query) {
-                None => catalog.start_of_journal(query)?.map(|it| stored_files_of(&it)),
+            let tables = match known.remove(&query) {
+                None => catalog.start_of_journal(query)?.map(|it| stored_tables_of(&it)),
                 known => known,
             };
-            self.0.extend(files.map(|files| (query, files)));
+            self.0.extend(tables.map(|tables| (query, tables)));
         }
         Ok(())
     }
 
-    /// The last revision at which the table had all of its files that these queries read.
-    pub fn oldest_read(&self, manifest: &Manifest) -> u64 {
-        let gone =
-            manifest.entries().filter_map(|it| Some((it.id, it.replaced.or(manifest.dropped)?)));
-        let read = gone.filter(|(file, _)| self.0.values().any(|files| files.contains(file)));
-        read.map(|(_, left)| left.saturating_sub(1)).min().unwrap_or(u64::MAX)
+    /// None of these queries reads the table as of an earlier revision.
+    pub fn oldest_read(&self, table: i64) -> u64 {
+        let reads = self.0.values().flatten().filter(|(read, _)| *read == table);
+        reads.map(|(_, revision)| *revision).min().unwrap_or(u64::MAX)
     }
 }

@@ -7,20 +7,10 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use pivotwell_catalog::{Manifests, is_uncommitted};
 use pivotwell_protocol::{
-<<<<<<< main
     CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory,
-    Result, SqlState,
+    InventoryScope, Result, SqlState,
 };
 use pivotwell_replication::{Epochs, Fate, ReplicaSet};
-||||||| base
-use pivotwell_catalog::is_uncommitted;
-use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Result, SqlState};
-use pivotwell_replication::Fate;
-=======
-    Error, FileReply, FileRequest, Health, Inventory, InventoryScope, Result, SqlState,
-};
-use pivotwell_replication::Fate;
->>>>>>> growth
 
 use super::Storage;
 
@@ -51,69 +41,29 @@ impl Storage {
             self.report()?;
         }
         let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
-<<<<<<< main
         let mut in_transit = self.0.in_transit.lock();
         in_transit.catch_up(catalog)?;
         // The replicas must first know which backups are still kept.
-        let may_purge = catalog.late_commit_wanted().is_none();
-        let mut ended = Vec::new();
-||||||| base
-        // Only a query's first owner pins its files.
-        let has_all_pins = !catalog.roll()?.has_query_in_transit();
-        let mut ended = Vec::new();
-=======
-        // Only a query's first owner pins its files.
-        let has_all_pins = !catalog.roll()?.has_query_in_transit();
+        let knows_backups = catalog.late_commit_wanted().is_none();
         let (mut ended, mut may_purge) = (Vec::new(), MOST_PURGED_A_ROUND);
->>>>>>> growth
         for (&table, manifest) in &manifests.tables {
-<<<<<<< main
-            let oldest_read = epochs.oldest_read(table).min(in_transit.oldest_read(manifest));
-            let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
-            let has_spent = match manifest.entries().next() {
-                Some(first) if is_uncommitted(table) => {
-                    ended.extend((epochs.fate(first.id) != Fate::Wait).then_some(first.id.write));
-                    false
-||||||| base
-            let oldest_read = epochs.oldest_read(table);
-            let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
-            let has_spent = match manifest.entries().next() {
-                Some(first) if is_uncommitted(table) => {
-                    ended.extend((epochs.fate(first.id) != Fate::Wait).then_some(first.id.write));
-                    false
-=======
             if is_uncommitted(table)
                 && let Some(first) = manifest.files.iter().find_map(|entry| entry.stored_id())
             {
                 ended.extend((epochs.fate(first) != Fate::Wait).then_some(first.write));
                 continue;
             }
-            let oldest_read = epochs.oldest_read(table);
+            let oldest_read = epochs.oldest_read(table).min(in_transit.oldest_read(table));
             let purge = |files: &[_]| catalog.manifest_store().purge(table, oldest_read, files);
             if manifest.is_empty() && manifest.dropped.is_some_and(|at| at <= oldest_read) {
                 purge(&[])?;
-            } else if has_all_pins {
+            } else if knows_backups {
                 let spent =
                     Vec::from_iter(manifests.spent_files(manifest, oldest_read).take(may_purge));
                 may_purge -= spent.len();
                 for some in spent.chunks(FILES_A_PURGE) {
                     purge(some).and_then(|()| catalog.manifests())?;
->>>>>>> growth
                 }
-<<<<<<< main
-                Some(_) => may_purge && manifest.entries().any(is_spent),
-                None => manifest.dropped.is_some_and(|at| at <= oldest_read),
-            };
-            if has_spent {
-                catalog.purge(table, oldest_read)?;
-||||||| base
-                Some(_) => has_all_pins && manifest.entries().any(is_spent),
-                None => manifest.dropped.is_some_and(|at| at <= oldest_read),
-            };
-            if has_spent {
-                catalog.purge(table, oldest_read)?;
-=======
->>>>>>> growth
             }
         }
         if may_purge == 0 {
@@ -162,7 +112,7 @@ impl Storage {
                     || activity().open.contains(&write.number))
         };
         let held = manifests.tables.iter().filter(|(id, _)| is_uncommitted(**id));
-        let held = held.flat_map(|(_, it)| it.entries()).map(|entry| entry.id);
+        let held = held.flat_map(|(_, it)| it.files.iter()).filter_map(|entry| entry.stored_id());
         let writing = self.epochs_with_new_files(strays.iter().map(|it| it.1).chain(held));
         let has_quorum = self.0.disk_registry.borrow().serves_a_quorum(set);
         strays.retain(|&(_, it)| {
@@ -216,28 +166,10 @@ impl Storage {
             if retiring {
                 storage.check_can_do_without(&worker)?;
             }
-<<<<<<< main
             catalog.set_retiring(&worker, retiring, &by)?;
-||||||| base
-            if !catalog.set_retiring(&worker, retiring)? {
-                return Err(Error::new(
-                    SqlState::UNDEFINED_OBJECT,
-                    format!("there is no worker \"{worker}\""),
-                )
-                .with_hint("SELECT name FROM system.workers lists the workers."));
-            }
-=======
-            if !catalog.set_retiring(&worker, retiring)? {
-                return Err(Error::new(
-                    SqlState::UNDEFINED_OBJECT,
-                    format!("there is no worker \"{worker}\""),
-                )
-                .with_hint("SELECT name FROM system.workers lists the workers."));
-            }
             if retiring {
                 storage.0.roster.lock().forget(&worker);
             }
->>>>>>> growth
             storage.0.disk_registry.send_modify(|disk_registry| {
                 for member in
                     disk_registry.members.values_mut().filter(|it| it.holder.name == worker)

@@ -9,29 +9,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-<<<<<<< main
-use pivotwell_catalog::{Entry, Manifest, Manifests, Table, is_uncommitted};
-use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{
-    DiskId, Error, File, Holder, Result, SqlState, Stored, WriteId, count_zones,
-};
-use pivotwell_sql::tables::{FileCounts, StoredFiles, runs};
-||||||| base
-use pivotwell_catalog::{Entry, Manifest, Manifests, Table};
-use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored, count_zones};
-use pivotwell_sql::tables::{FileCounts, StoredFiles};
-=======
 use parking_lot::MutexGuard;
-use pivotwell_catalog::{Manifest, Manifests, Table};
+use pivotwell_catalog::{Manifest, Manifests, Table, is_uncommitted};
 use pivotwell_protocol::{
-    DiskId, Error, File, FileId, Holder, Result, SqlState, Stored, count_zones,
+    DiskId, Error, File, FileId, Holder, Result, SqlState, Stored, WriteId, count_zones,
 };
-use pivotwell_replication::Placement;
+use pivotwell_replication::{Placement, copies_when_kept};
 use pivotwell_scheduler::Location;
 use pivotwell_snapshot::{FileEntry, FileSource, SnapshotName, StoredTable, TableSnapshot};
 use pivotwell_sql::tables::{FileCounts, StoredFiles};
->>>>>>> growth
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, Member};
@@ -96,13 +82,7 @@ impl FileDirectory for Storage {
 }
 
 impl StoredFiles for Storage {
-<<<<<<< main
-    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Arc<Vec<ListedFile>>>>> {
-||||||| base
-    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>> {
-=======
     fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<TableSnapshot>>> {
->>>>>>> growth
         async move {
             self.await_disks().await?;
             self.blocking(move |storage| storage.snapshots_of(&tables)).await
@@ -143,7 +123,7 @@ impl Storage {
             return counts.values().sum();
         }
         let members = self.0.disk_registry.borrow().members.clone();
-        let known = self.0.catalog.last_manifests();
+        let known = self.0.catalog.manifest_store().last_read();
         // A disk that has gone since may have a file that was committed after that reading.
         let is_in_doubt = known.revision < self.0.catalog.revision()
             && members.values().any(|it| it.changes > it.changes_recorded);
@@ -161,46 +141,28 @@ impl Storage {
             writable.max(disk_registry.zones_needed)
         };
         let has_zones = members.values().any(|member| member.holder.zone.is_some());
-<<<<<<< main
-        let (mut counts, staying_workers) = (BTreeMap::new(), manifests.staying_workers());
-        for manifest in manifests.tables.values() {
-            let is_short = |entry: &&Entry| {
-                let copies = manifest.copies_of(entry, staying_workers);
-                let holders = entry.holders.iter().filter_map(|disk| members.get(disk));
-                let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
-                match serving.clone().count() {
-                    // A table that has lost a file can be dropped, and must then stop counting.
-                    0 => entry.replaced.or(manifest.dropped).is_none(),
-                    left => left < copies || has_zones && count_zones(serving) < zones.min(copies),
-||||||| base
-        let mut counts = BTreeMap::new();
-        for manifest in manifests.tables.values() {
-            let copies = manifest.layout.copies;
-            let is_short = |entry: &&Entry| {
-                let holders = entry.holders.iter().filter_map(|disk| members.get(disk));
-                let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
-                match serving.clone().count() {
-                    // A table that has lost a file can be dropped, and must then stop counting.
-                    0 => entry.replaced.or(manifest.dropped).is_none(),
-                    left => left < copies || has_zones && count_zones(serving) < zones.min(copies),
-=======
         let (tables, mut counts) = (self.0.catalog.tables(), BTreeMap::new());
         // A manifest keeps the name that its table had first.
         let names: HashMap<_, _> = tables.iter().map(|it| (it.id, &it.definition.name)).collect();
+        let staying_workers = manifests.staying_workers();
         for (&Placement { copies, ref holders }, group) in manifests.files.groups() {
             let holders = holders.iter().filter_map(|disk| members.get(disk));
             let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
             let left = serving.clone().count();
-            if left >= copies && !(has_zones && count_zones(serving) < zones.min(copies)) {
+            let is_short_of = |copies: usize| {
+                left < copies || has_zones && count_zones(serving.clone()) < zones.min(copies)
+            };
+            if !is_short_of(copies) {
                 continue;
             }
             for (table, is_replaced, files) in group.counts() {
                 let Some(manifest) = manifests.tables.get(&table) else { continue };
                 // A table that has lost a file can be dropped, and must then stop counting.
-                if left > 0 || !is_replaced && manifest.dropped.is_none() {
+                if !is_replaced && manifest.dropped.is_none()
+                    || left > 0 && is_short_of(copies_when_kept(copies, staying_workers))
+                {
                     let name = names.get(&table).copied().unwrap_or(&manifest.name);
                     *counts.entry(name.clone()).or_default() += files;
->>>>>>> growth
                 }
             }
         }
@@ -223,41 +185,6 @@ impl Storage {
         self.await_catalog().await
     }
 
-<<<<<<< main
-    fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Arc<Vec<ListedFile>>>> {
-        let mut listings = self.0.listings.lock();
-        let manifests = self.0.catalog.manifests()?;
-        let listed = tables.iter().map(|table| {
-            let (manifest, disk_registry) =
-                (manifest_of(&manifests, table)?, self.0.disk_registry.borrow());
-            let version = (manifest.changed, disk_registry.version);
-            if let Some((_, files)) = listings.latest.get(&table.id).filter(|it| it.0 == version) {
-                return Ok(files.clone());
-            }
-            let files =
-                Arc::new(list(&table.definition.name, manifest, &manifests, &disk_registry));
-            let held = files.iter().map(|listed| Arc::downgrade(&listed.file)).collect();
-            listings.pins.push(Pin { table: table.id, revision: manifest.changed, files: held });
-            listings.latest.insert(table.id, (version, files.clone()));
-            Ok(files)
-||||||| base
-    fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
-        let mut listings = self.0.listings.lock();
-        let manifests = self.0.catalog.manifests()?;
-        let listed = tables.iter().map(|table| {
-            let (manifest, disk_registry) =
-                (manifest_of(&manifests, table)?, self.0.disk_registry.borrow());
-            let version = (manifest.changed, disk_registry.version);
-            if let Some((_, files)) = listings.latest.get(&table.id).filter(|it| it.0 == version) {
-                return Ok(files.clone());
-            }
-            let files =
-                Arc::new(list(&table.definition.name, manifest, &manifests, &disk_registry));
-            let held = files.iter().map(|listed| Arc::downgrade(&listed.file)).collect();
-            listings.pins.push(Pin { table: table.id, revision: manifest.changed, files: held });
-            listings.latest.insert(table.id, (version, files.clone()));
-            Ok(files)
-=======
     fn snapshots_of(&self, tables: &[Arc<Table>]) -> Result<Vec<TableSnapshot>> {
         let (mut snapshots, manifests) = self.lock_snapshots()?;
         let pinned = tables.iter().map(|table| {
@@ -272,17 +199,8 @@ impl Storage {
             let name = SnapshotName::Stored { table: table.id, revision, own: Arc::default() };
             let fields = manifest.layout.fields.by_zone_key(&table.definition.schema);
             Ok(TableSnapshot::stored(name, manifest.files.clone(), fields, pin))
->>>>>>> growth
         });
-<<<<<<< main
-        listed.collect()
-||||||| base
-        let listed: Vec<_> = listed.collect::<Result<_>>()?;
-        drop(listings);
-        Ok(listed.iter().map(|files| files.to_vec()).collect())
-=======
         pinned.collect()
->>>>>>> growth
     }
 
     /// The manifests are taken under the lock, so that none is pinned that is older than a horizon
@@ -317,7 +235,6 @@ impl Storage {
         Ok((manifests.revision, pinned))
     }
 
-<<<<<<< main
     /// The tables that have files of open writes, each with the revision that added the first. A query
     /// that outlives its transaction keeps that one's writes open, and has no other pin on their files.
     fn commits_of_open_writes(&self, manifests: &Manifests) -> Vec<(i64, u64)> {
@@ -325,27 +242,16 @@ impl Storage {
             let writes = self.0.writes.lock();
             writes.open.keys().map(|&number| WriteId { epoch: writes.epoch, number }).collect()
         };
-        let tables =
-            manifests.tables.iter().filter(|it| !open.is_empty() && !is_uncommitted(*it.0));
-        let commits = tables.filter_map(|(&table, manifest)| {
-            Some((table, manifest.entries().find(|entry| open.contains(&entry.id.write))?.added))
+        let commits = open.into_iter().filter_map(|write| {
+            manifests.files.written_by(write).find(|file| !is_uncommitted(file.table))
         });
-        commits.collect()
+        commits.map(|file| (file.table, file.entry.added)).collect()
     }
 
-    /// Has running queries told of each file whose holders have changed since it was `pinned`.
-    pub(super) fn publish_moves(&self, pinned: &BTreeMap<i64, u64>) -> Result<()> {
-        let (manifests, mut moved) = (self.0.catalog.manifests()?, HashMap::new());
-||||||| base
-    /// Has running queries told of each file whose holders have changed since it was `pinned`.
-    pub(super) fn publish_moves(&self, pinned: &BTreeMap<i64, u64>) -> Result<()> {
-        let (manifests, mut moved) = (self.0.catalog.manifests()?, HashMap::new());
-=======
     /// As the catalog was last read, those that serve first.
     fn listed_holders(&self, id: FileId) -> Vec<Arc<Holder>> {
         let manifests = self.0.catalog.manifest_store().last_read();
         let Some(file) = manifests.files.get(id) else { return Vec::new() };
->>>>>>> growth
         let disk_registry = self.0.disk_registry.borrow();
         let mut holders = holders_of(file.holders(), &manifests, &disk_registry);
         holders.sort_by_key(|holder| !disk_registry.serves(holder.disk));
@@ -362,68 +268,6 @@ pub(super) fn manifest_of<'a>(manifests: &'a Manifests, table: &Table) -> Result
     })
 }
 
-<<<<<<< main
-/// Each file's first holder is the one that is to scan it: of those that serve, the one that has
-/// been given least of this table.
-fn list(
-    table: &str,
-    manifest: &Manifest,
-    all: &Manifests,
-    disk_registry: &DiskRegistry,
-) -> Vec<ListedFile> {
-    let mut given = HashMap::<DiskId, u64>::new();
-    let row_groups: usize = manifest.files().map(|it| it.description.row_groups.len()).sum();
-    let in_runs = row_groups > runs::MOST_SINGLE_ROW_GROUPS;
-    let listed = manifest.numbered_files().map(|(entry, numbers)| {
-        let mut file = file_of(table, entry, all, disk_registry);
-        if let Some(Stored { holders, row_numbers, .. }) = &mut file.stored {
-            *row_numbers = numbers;
-            holders
-                .sort_by_key(|it| (!disk_registry.serves(it.disk), given.get(&it.disk).copied()));
-            if let Some(first) = holders.first() {
-                *given.entry(first.disk).or_default() += file.size.0;
-            }
-        }
-        let (row_groups, zones) = match &entry.description {
-            it if in_runs => (runs::sizes(&it.row_groups), runs::zones(&it.zones)),
-            it => (it.row_groups.clone(), it.zones.clone()),
-        };
-        ListedFile { file: Arc::new(file), row_groups, zones }
-    });
-    listed.collect()
-}
-
-||||||| base
-/// Each file's first holder is the one that is to scan it: of those that serve, the one that has
-/// been given least of this table.
-fn list(
-    table: &str,
-    manifest: &Manifest,
-    all: &Manifests,
-    disk_registry: &DiskRegistry,
-) -> Vec<ListedFile> {
-    let mut given = HashMap::<DiskId, u64>::new();
-    let listed = manifest.numbered_files().map(|(entry, numbers)| {
-        let mut file = file_of(table, entry, all, disk_registry);
-        if let Some(Stored { holders, row_numbers, .. }) = &mut file.stored {
-            *row_numbers = numbers;
-            holders
-                .sort_by_key(|it| (!disk_registry.serves(it.disk), given.get(&it.disk).copied()));
-            if let Some(first) = holders.first() {
-                *given.entry(first.disk).or_default() += file.size.0;
-            }
-        }
-        ListedFile {
-            file: Arc::new(file),
-            row_groups: entry.description.row_groups.clone(),
-            zones: entry.description.zones.clone(),
-        }
-    });
-    listed.collect()
-}
-
-=======
->>>>>>> growth
 pub(super) fn holders_of(
     disks: &[DiskId],
     all: &Manifests,

@@ -6,18 +6,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-<<<<<<< main
-use pivotwell_catalog::{Doubt, Manifests, ReplicaContents};
+use pivotwell_catalog::{Doubt, Manifests, RecordBytes, ReplicaContents};
 use pivotwell_protocol::{CommitId, Error, FileRequest, Holder, Result, SqlState};
 use pivotwell_replication::{History, Origin, Verdict, Witness};
-||||||| base
-use pivotwell_protocol::{CommitId, FileRequest, Holder, Result, SqlState};
-use pivotwell_replication::{Replica, Verdict};
-=======
-use pivotwell_catalog::RecordBytes;
-use pivotwell_protocol::{CommitId, FileRequest, Holder, Result, SqlState};
-use pivotwell_replication::{Replica, Verdict};
->>>>>>> growth
 
 use super::disk_registry::{DiskRegistry, Member};
 use super::{FOR_A_QUORUM, Storage};
@@ -115,7 +106,6 @@ impl Storage {
 
     /// Gives the catalog the foremost history that it can read. Says whether that had any news for it.
     async fn restore_from_replicas(&self, heads: &[(CommitId, Arc<Holder>)]) -> Result<bool> {
-<<<<<<< main
         let own = self.blocking(|it| it.0.catalog.commit_history()).await?;
         let (mut found, mut failure) = (Vec::<ReplicaContents>::new(), None);
         for (head, holder) in heads {
@@ -127,44 +117,6 @@ impl Storage {
                         let place = format!("It is on {}.", holder.name);
                         failure.get_or_insert(error.with_detail(place));
                     }
-||||||| base
-        let mut failure = None;
-        let epochs = self.blocking(|it| it.0.catalog.epochs()).await?;
-        for (_, holder) in heads.iter().filter(|(commit, _)| !epochs.know(*commit)) {
-            let recovering = async {
-                let pieces = self.0.workers.read(holder, FileRequest::ReadReplica);
-                let records = pieces.map_ok(Vec::from).try_concat().await?;
-                self.blocking(|storage| storage.0.catalog.recover(records)).await
-            };
-            match recovering.await {
-                Ok(false) => {}
-                Ok(true) => {
-                    tracing::warn!(worker = holder.name, "the catalog has been recovered");
-                    return Ok(true);
-                }
-                Err(error) => {
-                    failure.get_or_insert(error.with_detail(format!("It is on {}.", holder.name)));
-=======
-        let mut failure = None;
-        let epochs = self.blocking(|it| it.0.catalog.epochs()).await?;
-        for (_, holder) in heads.iter().filter(|(commit, _)| !epochs.know(*commit)) {
-            let recovering = async {
-                let pieces = self.0.workers.read(holder, FileRequest::ReadReplica, &[]);
-                let records = pieces.try_fold(RecordBytes::default(), |mut records, piece| {
-                    self.blocking(move |_| records.append(&piece).map(|()| records))
-                });
-                let records = records.await?;
-                self.blocking(move |storage| storage.0.catalog.recover(&records)).await
-            };
-            match recovering.await {
-                Ok(false) => {}
-                Ok(true) => {
-                    tracing::warn!(worker = holder.name, "the catalog has been recovered");
-                    return Ok(true);
-                }
-                Err(error) => {
-                    failure.get_or_insert(error.with_detail(format!("It is on {}.", holder.name)));
->>>>>>> growth
                 }
             }
         }
@@ -217,8 +169,11 @@ impl Storage {
     }
 
     pub(super) async fn read_replica(&self, holder: &Holder) -> Result<ReplicaContents> {
-        let pieces = self.0.workers.read(holder, FileRequest::ReadReplica);
-        let records = pieces.map_ok(Vec::from).try_concat().await?;
+        let pieces = self.0.workers.read(holder, FileRequest::ReadReplica, &[]);
+        let records = pieces.try_fold(RecordBytes::default(), |mut records, piece| {
+            self.blocking(move |_| records.append(&piece).map(|()| records))
+        });
+        let records = records.await?;
         self.blocking(|storage| storage.0.catalog.open_replica(records)).await
     }
 

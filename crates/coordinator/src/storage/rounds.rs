@@ -20,13 +20,8 @@ use pivotwell_protocol::{
     InventoryScope, Result, SqlState, Urgency,
 };
 use pivotwell_replication::{
-<<<<<<< main
-    DiskState, Epochs, Fate, FileState, LocalRecord, Plan, Presence, ReplicaSet, Survey, Transfer,
-||||||| base
-    DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
-=======
-    Agenda, DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
->>>>>>> growth
+    Agenda, DiskState, Epochs, Fate, FileIndex, FileState, LocalRecord, Plan, Presence, ReplicaSet,
+    Survey, Transfer, copies_when_kept, last_holders,
 };
 use pivotwell_transport::flight::stuck;
 
@@ -61,6 +56,8 @@ struct Asked {
     /// Of the catalog, before they were asked.
     proven: Option<Period>,
     revision: u64,
+    /// As of that revision. The agenda rests on it.
+    index: FileIndex,
     /// Any other transfer had ended before the disks were asked.
     underway: BTreeSet<Transfer>,
     members: BTreeMap<DiskId, Member>,
@@ -120,92 +117,28 @@ impl Storage {
         let preparing = self.blocking(move |storage| {
             let members = storage.record_disks()?;
             storage.list_open_writes()?;
-<<<<<<< main
-            Ok((members, storage.prepare_round(keeper)?, storage.0.catalog.manifests()?))
-||||||| base
-            Ok((members, storage.prepare_round(keeper)?))
-=======
             let manifests = storage.prepare_round(keeper)?;
             let mut discrepancies = storage.0.discrepancies.lock();
             discrepancies.retain(|disk| members.get(&disk).is_some_and(|member| member.live));
             discrepancies.follow(&manifests.files);
             Ok((members, manifests))
->>>>>>> growth
         });
-<<<<<<< main
-        let (members, revision, manifests) = preparing.await?;
-        let underway = self.0.underway.lock().clone();
+        let (members, manifests) = preparing.await?;
+        let (revision, underway) = (manifests.revision, self.0.underway.lock().clone());
         let hurries = std::mem::replace(is_copying, !underway.is_empty());
         let asking =
             members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
-                let asking = self.take_inventory(&member.holder, keeper, &manifests);
+                let asking = self.hear_changes(&member.holder, keeper, &manifests);
                 match hurries && member.has_failed() {
                     true => (disk, clock::timeout(FOR_A_FAILED_DISK, asking).await.flatten()),
                     false => (disk, asking.await),
                 }
             });
-        let (mut inventories, mut unreadable, mut unanswered) =
-            <(BTreeMap<_, _>, BTreeSet<_>, BTreeMap<_, _>)>::default();
-        for (disk, answer) in join_all(asking).await {
-            match answer {
-                Some(Ok(FileReply::Inventory(it))) => drop(inventories.insert(disk, it)),
-                Some(Err(error)) if says_nothing_of_the_disk(&error) => {
-                    _ = unanswered.insert(disk, error)
-                }
-                Some(_) => _ = unreadable.insert(disk),
-                None => {}
-            }
-        }
-        let asked = Asked {
-            keeper,
-            proven,
-            revision,
-            underway,
-            members,
-            inventories,
-            unreadable,
-            unanswered,
-            last_holders: None,
-        };
-||||||| base
-        let (members, revision) = preparing.await?;
-        let underway = self.0.underway.lock().clone();
-        let request = FileRequest::Inventory { fence: keeper };
-        let asking =
-            members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
-                (disk, self.ask_in_round(&member.holder, request.clone()).await)
-            });
-        let (mut inventories, mut unreadable, mut unanswered) =
-            <(BTreeMap<_, _>, BTreeSet<_>, BTreeSet<_>)>::default();
-        for (disk, answer) in join_all(asking).await {
-            match answer {
-                Some(Ok(FileReply::Inventory(it))) => drop(inventories.insert(disk, it)),
-                Some(Err(error)) if says_nothing_of_the_disk(&error) => _ = unanswered.insert(disk),
-                Some(_) => _ = unreadable.insert(disk),
-                None => {}
-            }
-        }
-        let asked = Asked {
-            keeper,
-            proven,
-            revision,
-            underway,
-            members,
-            inventories,
-            unreadable,
-            unanswered,
-        };
-=======
-        let (members, manifests) = preparing.await?;
-        let (revision, underway) = (manifests.revision, self.0.underway.lock().clone());
-        let live = members.iter().filter(|(_, member)| member.live);
-        let asking = live
-            .map(async |(&disk, member)| (disk, self.hear_changes(&member.holder, keeper).await));
-        let answers = join_all(asking).await;
-        let mut asked = Asked { keeper, proven, revision, underway, members, ..Asked::default() };
+        let (answers, index) = (join_all(asking).await, manifests.files.clone());
+        let mut asked =
+            Asked { keeper, proven, revision, index, underway, members, ..Asked::default() };
         asked.take(answers);
         let asked = self.ask_about_agenda(asked, manifests).await?;
->>>>>>> growth
         let began = Instant::now();
         let Errands { commit, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
@@ -233,35 +166,17 @@ impl Storage {
         Ok(cost)
     }
 
-<<<<<<< main
-    /// The disk first takes back those of the catalog's files that another catalog had it set aside.
-    async fn take_inventory(
+    /// Brings the discrepancies up to date with the disk. The inventory that it returns names no copy.
+    async fn hear_changes(
         &self,
         holder: &Holder,
         fence: bool,
         manifests: &Manifests,
-    ) -> Option<Result<FileReply>> {
-        let ask = || self.ask_in_round(holder, FileRequest::Inventory { fence });
-        let answer = ask().await;
-        if let Some(Ok(FileReply::Inventory(Inventory { set_aside, .. }))) = &answer
-            && !set_aside.is_empty()
-        {
-            let named = manifests.tables.values().flat_map(|it| it.entries()).map(|it| it.id);
-            let wanted = named.filter(|id| set_aside.contains(id)).collect_vec();
-            if !wanted.is_empty() {
-                self.ask_in_round(holder, FileRequest::TakeBack(wanted)).await;
-                return ask().await;
-            }
-        }
-        answer
-||||||| base
-=======
-    /// Brings the discrepancies up to date with the disk. The inventory that it returns names no copy.
-    async fn hear_changes(&self, holder: &Holder, fence: bool) -> Option<Result<Inventory>> {
+    ) -> Option<Result<Inventory>> {
         let (disk, mut scope) = (holder.disk, self.0.discrepancies.lock().next_scope(holder.disk));
         loop {
             let is_all = scope == InventoryScope::All;
-            let inventory = match self.ask_for_inventory(holder, fence, scope).await? {
+            let inventory = match self.take_inventory(holder, fence, scope, manifests).await? {
                 Ok(inventory) => inventory,
                 failed => return Some(failed),
             };
@@ -281,6 +196,25 @@ impl Storage {
             tracing::debug!(worker = holder.name, "a disk is asked for all its copies");
             scope = InventoryScope::All;
         }
+    }
+
+    /// The disk first takes back those of the catalog's files that another catalog had it set aside.
+    async fn take_inventory(
+        &self,
+        holder: &Holder,
+        fence: bool,
+        scope: InventoryScope,
+        manifests: &Manifests,
+    ) -> Option<Result<Inventory>> {
+        let ask = || self.ask_for_inventory(holder, fence, scope.clone());
+        let answer = ask().await?;
+        let set_aside = answer.iter().flat_map(|it| it.set_aside.iter().copied());
+        let wanted = set_aside.filter(|id| manifests.files.get(*id).is_some()).collect_vec();
+        if wanted.is_empty() {
+            return Some(answer);
+        }
+        self.ask_in_round(holder, FileRequest::TakeBack(wanted)).await;
+        ask().await
     }
 
     /// Picks the round's files, and asks each disk that has or should have any of them.
@@ -314,7 +248,6 @@ impl Storage {
             FileReply::Inventory(inventory) => Ok(inventory),
             _ => Err(Error::internal("a disk gave no inventory")),
         }))
->>>>>>> growth
     }
 
     /// `None` if the disk is slow to answer while another has come or gone, or waits to join. So one
@@ -362,27 +295,15 @@ impl Storage {
         }
         let mut errands = Errands::of_calls(&asked, &epochs);
         let disks = self.disk_states(&mut asked, &manifests);
-<<<<<<< main
-        let (entries, files): (Vec<_>, Vec<_>) =
-            file_states(&manifests, &epochs, asked.revision).unzip();
-        let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
-        let mut plan = pivotwell_replication::plan(&survey);
-        let is_any_retiring = disks.values().any(|disk| disk.retiring);
-        asked.last_holders = is_any_retiring.then(|| pivotwell_replication::last_holders(&survey));
-        self.record(&plan, &entries, &asked, &manifests, &set)?;
-||||||| base
-        let (entries, files): (Vec<_>, Vec<_>) =
-            file_states(&manifests, &epochs, asked.revision).unzip();
-        let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
-        let plan = pivotwell_replication::plan(&survey);
-        self.record(&plan, &entries, &asked, &manifests, &set)?;
-=======
         let files = file_states(&asked, &manifests, &epochs);
         let (index, underway) = (&manifests.files, &asked.underway);
         let survey = Survey { index, disks: &disks, files: &files, underway };
-        let plan = pivotwell_replication::plan(&survey);
+        let mut plan = pivotwell_replication::plan(&survey);
+        let is_any_retiring = disks.values().any(|disk| disk.retiring);
+        // A copy that another coordinator has unlisted meanwhile is not on the agenda yet.
+        asked.last_holders =
+            is_any_retiring.then(|| last_holders(&Survey { index: &asked.index, ..survey }));
         self.record(&plan, &files, &asked, &manifests, &set)?;
->>>>>>> growth
         self.note_reconciled(&asked, &*catalog.manifests()?, &set);
         errands.more = !plan.relistings.is_empty();
         if asked.keeper {
@@ -450,19 +371,9 @@ impl Storage {
     }
 
     fn note_reconciled(&self, asked: &Asked, manifests: &Manifests, set: &ReplicaSet) {
-<<<<<<< main
-        let mut held = BTreeMap::<DiskId, (u64, _)>::new();
-        for manifest in manifests.tables.values() {
-            for entry in manifest.entries() {
-                for &disk in &entry.holders {
-                    let (files, bytes) = held.entry(disk).or_default();
-                    // A kept file may be deleted before the next round, so it is not claimed.
-                    if entry.replaced.or(manifest.dropped).is_none() {
-                        (*files, *bytes) = (*files + 1, entry.description.size + *bytes);
-                    }
-                }
-            }
-        }
+        // A kept file may be deleted before the next round, so it is not claimed.
+        let dropped = manifests.tables.iter().filter(|(_, it)| it.dropped.is_some());
+        let in_use = manifests.files.in_use(dropped.map(|(id, _)| *id));
         // By name, since a worker may have come back without the disk that has the copy.
         let name_of = |disk| {
             let known = || manifests.disks.get(disk).map(|it| &it.holder);
@@ -470,24 +381,6 @@ impl Storage {
         };
         let last_holders: Option<BTreeSet<_>> =
             asked.last_holders.as_ref().map(|disks| disks.iter().filter_map(name_of).collect());
-||||||| base
-        let mut held = BTreeMap::<DiskId, (u64, _)>::new();
-        for manifest in manifests.tables.values() {
-            for entry in manifest.entries() {
-                for &disk in &entry.holders {
-                    let (files, bytes) = held.entry(disk).or_default();
-                    // A kept file may be deleted before the next round, so it is not claimed.
-                    if entry.replaced.or(manifest.dropped).is_none() {
-                        (*files, *bytes) = (*files + 1, entry.description.size + *bytes);
-                    }
-                }
-            }
-        }
-=======
-        // A kept file may be deleted before the next round, so it is not claimed.
-        let dropped = manifests.tables.iter().filter(|(_, it)| it.dropped.is_some());
-        let in_use = manifests.files.in_use(dropped.map(|(id, _)| *id));
->>>>>>> growth
         self.0.disk_registry.send_modify(|disk_registry| {
             disk_registry.zones_needed = super::zones::needed(&asked.members, manifests, set);
             for (disk, member) in &mut disk_registry.members {
@@ -500,24 +393,13 @@ impl Storage {
                     self.0.review_wanted.notify_one();
                     disk_registry.version += 1;
                 }
-<<<<<<< main
                 member.is_listed = manifests.disks.contains_key(disk);
                 member.retiring = manifests.is_retiring(&member.holder);
-                member.is_needed = held.contains_key(disk)
+                member.is_needed = manifests.files.listed_on(*disk).files > 0
                     || set.contains(&member.holder.name)
                     || last_holders.as_ref().is_none_or(|it| it.contains(&member.holder.name));
-                (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
-||||||| base
-                member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
-                member.is_needed = held.contains_key(disk) || set.contains(&member.holder.name);
-                (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
-=======
-                member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
-                member.is_needed =
-                    manifests.files.listed_on(*disk).files > 0 || set.contains(&member.holder.name);
                 let held = in_use.get(disk).copied().unwrap_or_default();
                 (member.files, member.bytes) = (held.files, held.bytes);
->>>>>>> growth
             }
         });
     }
@@ -665,7 +547,9 @@ impl Asked {
             self.inventories.remove(&disk);
             match answer {
                 Some(Ok(inventory)) => drop(self.inventories.insert(disk, inventory)),
-                Some(Err(it)) if says_nothing_of_the_disk(&it) => _ = self.unanswered.insert(disk),
+                Some(Err(it)) if says_nothing_of_the_disk(&it) => {
+                    _ = self.unanswered.insert(disk, it)
+                }
                 Some(Err(_)) => _ = self.unreadable.insert(disk),
                 None => {}
             }
@@ -718,65 +602,26 @@ pub(super) fn says_nothing_of_the_disk(error: &Error) -> bool {
     [SqlState::CONNECTION_FAILURE, SqlState::UNDEFINED_FILE].contains(&error.state)
 }
 
-<<<<<<< main
-/// Every file that the catalog knows, with its table. `revision` is from before the disks were asked.
-fn file_states<'a>(
-    manifests: &'a Manifests,
-    epochs: &'a Epochs,
-    revision: u64,
-) -> impl Iterator<Item = ((i64, &'a Entry), FileState<'a>)> {
-    let staying_workers = manifests.staying_workers();
-    manifests.tables.iter().flat_map(move |(&table, manifest)| {
-        let oldest_read = epochs.oldest_read(table);
-        manifest.entries().map(move |entry| {
-            let state = FileState {
-                id: entry.id,
-                size: entry.description.size,
-                copies: manifest.copies_of(entry, staying_workers),
-                holders: &entry.holders,
-                tended: entry.changed <= revision,
-                // A write may yet commit with the holders that it knows of.
-                released: entry.changed <= oldest_read && !is_uncommitted(table),
-            };
-            ((table, entry), state)
-||||||| base
-/// Every file that the catalog knows, with its table. `revision` is from before the disks were asked.
-fn file_states<'a>(
-    manifests: &'a Manifests,
-    epochs: &'a Epochs,
-    revision: u64,
-) -> impl Iterator<Item = ((i64, &'a Entry), FileState<'a>)> {
-    manifests.tables.iter().flat_map(move |(&table, manifest)| {
-        let oldest_read = epochs.oldest_read(table);
-        manifest.entries().map(move |entry| {
-            let state = FileState {
-                id: entry.id,
-                size: entry.description.size,
-                copies: manifest.layout.copies,
-                holders: &entry.holders,
-                tended: entry.changed <= revision,
-                // A write may yet commit with the holders that it knows of.
-                released: entry.changed <= oldest_read && !is_uncommitted(table),
-            };
-            ((table, entry), state)
-=======
 /// Those of the agenda's files that the catalog lists.
 fn file_states<'a>(asked: &Asked, manifests: &'a Manifests, epochs: &Epochs) -> Vec<FileState<'a>> {
-    let mut oldest_reads = BTreeMap::new();
+    let (mut oldest_reads, staying_workers) = (BTreeMap::new(), manifests.staying_workers());
     let states = asked.agenda.iter().filter_map(|&id| {
         let file = manifests.files.get(id)?;
         let oldest_read =
             oldest_reads.entry(file.table).or_insert_with_key(|it| epochs.oldest_read(*it));
+        let dropped = manifests.tables.get(&file.table).and_then(|it| it.dropped);
         Some(FileState {
             id,
             size: file.size(),
-            copies: file.placement.copies,
+            copies: match file.replaced.or(dropped) {
+                Some(_) => copies_when_kept(file.placement.copies, staying_workers),
+                None => file.placement.copies,
+            },
             holders: file.holders(),
             // Otherwise it may have holders that were not asked about it.
             tended: file.changed <= asked.revision,
             // A write may yet commit with the holders that it knows of.
             released: file.changed <= *oldest_read && !is_uncommitted(file.table),
->>>>>>> growth
         })
     });
     states.collect()

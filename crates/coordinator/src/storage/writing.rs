@@ -167,23 +167,9 @@ impl Write {
         loop {
             let began = Instant::now();
             let Err(error) = self.try_to_secure(&mut secured).await else { return Ok(secured) };
-<<<<<<< main
             // It does not shrink when the first of the awaited workers is back.
             patience = patience.max(self.storage.0.disk_registry.borrow().patience());
             let is_late = waited > patience;
-||||||| base
-            let is_late = waited > self.storage.0.disk_registry.borrow().patience();
-=======
-            // A coordinator that reaches no worker knows nothing of the files. Their holders get
-            // their whole time from when it does.
-            if error.state == SqlState::IO_ERROR && self.storage.0.driver.active_workers() == 0 {
-                tokio::time::sleep(BETWEEN_TRIES).await;
-                self.storage.await_commit_quorum().await?;
-                waited = Duration::ZERO;
-                continue;
-            }
-            let is_late = waited > self.storage.0.disk_registry.borrow().patience();
->>>>>>> growth
             if error == lost_file() || is_late && error.state == SqlState::IO_ERROR {
                 return Err(self.excuse_loss().await);
             } else if is_late || error.state == SqlState::DISK_FULL {
