@@ -172,7 +172,7 @@ impl Storage {
     /// All workers that have joined, and the members of `set` that are overdue or retired without having done so.
     fn candidates(&self, set: &ReplicaSet, last: Option<CommitId>) -> Vec<Candidate> {
         let (is_keeper, leaving) = (self.is_keeper(), self.0.driver.leaving_workers());
-        let known = self.0.catalog.last_manifests();
+        let known = self.0.catalog.manifest_store().last_read();
         let disk_registry = self.0.disk_registry.borrow();
         let availability = |it: &Member| {
             let is_overdue = match it.serves() {
