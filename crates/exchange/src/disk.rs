@@ -16,16 +16,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
 use arrow::datatypes::SchemaRef;
-<<<<<<< main
 use datafusion::common::{DataFusionError, Result};
-use pivotwell_protocol::{Selection, SortBoundary};
-||||||| base
-use datafusion::common::Result;
-use pivotwell_protocol::{Selection, SortBoundary};
-=======
-use datafusion::common::Result;
 use pivotwell_protocol::{PREFIXES, Selection, SortBoundary};
->>>>>>> growth
 use tempfile::TempPath;
 
 use super::frame::{Frame, malformed};
@@ -67,9 +59,14 @@ impl Folder {
         Ok(Self { path: path.to_owned(), unwanted })
     }
 
-<<<<<<< main
-    pub fn write(&self, run: &Run, output: &StoredOutput, claim: Claim) -> Result<DiskRun> {
-        let (path, blocks) = match self.write_blocks(run, output, &claim) {
+    /// Writes one file of `segments`, each of which follows the one before in the output's order.
+    pub fn write(
+        &self,
+        segments: impl Iterator<Item = Result<Arc<Run>>>,
+        output: &StoredOutput,
+        claim: Claim,
+    ) -> Result<DiskRun> {
+        let (path, blocks) = match self.write_blocks(segments, output, &claim) {
             Err(DataFusionError::IoError(cause)) => return Err(claim.unwritable(&cause)),
             other => other?,
         };
@@ -78,21 +75,10 @@ impl Folder {
 
     fn write_blocks(
         &self,
-        run: &Run,
+        segments: impl Iterator<Item = Result<Arc<Run>>>,
         output: &StoredOutput,
         claim: &Claim,
     ) -> Result<(TempPath, Box<[Block]>)> {
-||||||| base
-    pub fn write(&self, run: &Run, output: &StoredOutput, claim: Claim) -> Result<DiskRun> {
-=======
-    /// Writes one file of `segments`, each of which follows the one before in the output's order.
-    pub fn write(
-        &self,
-        segments: impl Iterator<Item = Result<Arc<Run>>>,
-        output: &StoredOutput,
-        claim: Claim,
-    ) -> Result<DiskRun> {
->>>>>>> growth
         let (file, path) =
             tempfile::Builder::new().prefix("run-").tempfile_in(&self.path)?.into_parts();
         let file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
@@ -109,19 +95,7 @@ impl Folder {
                 writer.write_page(&run.index.slice(&rows.rows), rows, fence)?;
             }
         }
-<<<<<<< main
-        file.flush()?;
-        Ok((path, blocks.into()))
-||||||| base
-        file.flush()?;
-        Ok(DiskRun {
-            file: Some((path, claim)),
-            blocks: blocks.into(),
-            unwanted: self.unwanted.clone(),
-        })
-=======
-        let (blocks, claim) = writer.finish()?;
-        Ok(DiskRun { file: Some((path, claim)), blocks, unwanted: self.unwanted.clone() })
+        Ok((path, writer.finish()?))
     }
 }
 
@@ -145,16 +119,16 @@ fn cut_into_pages(run: &Arc<Run>, output: &StoredOutput) -> impl Iterator<Item =
 /// The prefixes and the bytes of each page of a block.
 type Directory = Vec<(Range<u32>, u64)>;
 
-struct BlockWriter {
+struct BlockWriter<'a> {
     file: BufWriter<File>,
-    claim: Claim,
+    claim: &'a Claim,
     end: u64,
     blocks: Vec<Block>,
     /// The pages of the last block, until it is closed.
     open: Directory,
 }
 
-impl BlockWriter {
+impl BlockWriter<'_> {
     /// A page of a sorted run has a `fence`, and is a block by itself.
     fn write_page(
         &mut self,
@@ -200,7 +174,7 @@ impl BlockWriter {
 
     /// A large bucket takes several segments, whose cells overlap. So the blocks' ranges are widened
     /// until both their ends rise, as a binary search needs.
-    fn finish(mut self) -> Result<(Box<[Block]>, Claim)> {
+    fn finish(mut self) -> Result<Box<[Block]>> {
         self.close_block()?;
         self.file.flush()?;
         let (mut start, mut end) = (PREFIXES, 0);
@@ -212,8 +186,7 @@ impl BlockWriter {
             start = start.min(prefixes.start);
             prefixes.start = start;
         }
-        Ok((self.blocks.into(), self.claim))
->>>>>>> growth
+        Ok(self.blocks.into())
     }
 }
 
@@ -245,16 +218,14 @@ fn fence_after(before: Option<SortBoundary>, first: &SortBoundary) -> &[u8] {
 }
 
 impl DiskRun {
-<<<<<<< main
     /// What it keeps in memory.
     pub fn index_bytes(&self) -> usize {
         self.blocks.iter().map(|block| size_of_val(block) + block.fence.len()).sum()
-||||||| base
-=======
+    }
+
     pub fn prefixes(&self) -> Range<u32> {
         let ends = self.blocks.first().zip(self.blocks.last());
         ends.map_or(0..0, |(first, last)| first.prefixes.start..last.prefixes.end)
->>>>>>> growth
     }
 
     /// The blocks that may hold selected rows.

@@ -11,15 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::SchemaRef;
-<<<<<<< main
-use arrow::error::ArrowError;
 use datafusion::common::Result;
-||||||| base
-use arrow::error::ArrowError;
-use datafusion::common::{DataFusionError, Result};
-=======
-use datafusion::common::{DataFusionError, Result};
->>>>>>> growth
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use parking_lot::{Mutex, MutexGuard};
 use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, QueryId, Rows, SqlState};
@@ -250,30 +242,14 @@ impl OutputStore {
         (held.reservation.size() <= self.0.memory_limit).then(|| Place::Memory(Arc::new(held)))
     }
 
-<<<<<<< main
-    fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
-        let run = self.0.folder.write(run, output, self.0.disk.claim(output.query))?;
-        let entry = self.0.bookkeeping.charge(output.query, run.index_bytes());
-        output.entries.lock().push(entry);
-        Ok(Place::Disk(Arc::new(run)))
-||||||| base
-    fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
-        match self.0.folder.write(run, output, self.0.disk.claim(output.query)) {
-            Ok(run) => Ok(Place::Disk(Arc::new(run))),
-            Err(DataFusionError::IoError(cause)) => Err(unwritable(&cause)),
-            Err(other) => Err(other),
-        }
-=======
     pub(super) fn write(
         &self,
         segments: impl Iterator<Item = Result<Arc<Run>>>,
         output: &StoredOutput,
     ) -> Result<Place> {
-        match self.0.folder.write(segments, output, self.0.disk.claim(output.query)) {
-            Ok(run) => Ok(Place::Disk(Arc::new(run))),
-            Err(DataFusionError::IoError(cause)) => Err(unwritable(&cause)),
-            Err(other) => Err(other),
-        }
->>>>>>> growth
+        let run = self.0.folder.write(segments, output, self.0.disk.claim(output.query))?;
+        let entry = self.0.bookkeeping.charge(output.query, run.index_bytes());
+        output.entries.lock().push(entry);
+        Ok(Place::Disk(Arc::new(run)))
     }
 }

@@ -137,14 +137,6 @@ impl OutputStore {
         let sketches = positions(&sink.sketch)?.into_iter().zip(sketchers).collect();
 
         let key = (query, attempt, sink.exchange);
-<<<<<<< main
-        let (runs, rows, discarded) = Default::default();
-        let is_hashed = matches!(sink.layout, Layout::Hashed(_));
-        let entry = self.bookkeeping().charge(query, size_of::<StoredOutput>());
-||||||| base
-        let (runs, rows, discarded) = Default::default();
-        let is_hashed = matches!(sink.layout, Layout::Hashed(_));
-=======
         let long_run_bytes = match self.pool().memory_limit() {
             _ if stored_keys.is_empty() && order.is_none() => 0,
             MemoryLimit::Finite(pool) => LONG_RUN_BYTES.min(pool / LONG_RUNS_IN_POOL),
@@ -153,7 +145,7 @@ impl OutputStore {
         let (runs, old_lists, rows, discarded) = Default::default();
         // A sort reads the keys of its runs, and the coordinator should spend nothing on a result.
         let pending = Packer::new(stored.clone(), !matches!(sink.layout, Layout::Hashed(_)));
->>>>>>> growth
+        let entry = self.bookkeeping().charge(query, size_of::<StoredOutput>());
         let output = Arc::new(StoredOutput {
             query,
             schema: Bookkeeping::share(&entry, schema),

@@ -256,19 +256,10 @@ impl Program {
         &mut self,
         target: Target,
         schema: SchemaRef,
-<<<<<<< main
         refuses_nul: bool,
-    ) -> Result<SchemaRef> {
-        let writing =
-            Writing { target, schema, refuses_nul, files: self.add_column(WRITTEN_FILE)? };
-||||||| base
-    pub fn write_to(&mut self, target: Target, schema: SchemaRef) -> Result<SchemaRef> {
-        let writing = Writing { target, schema, files: self.add_column(WRITTEN_FILE)? };
-=======
         changes: Option<ChangeColumns>,
     ) -> Result<SchemaRef> {
-        let writing = Writing { target, schema, changes, files: self.add_column(WRITTEN_FILE)? };
->>>>>>> growth
+        let writing = Writing { target, schema, refuses_nul, changes, files: self.add_column(WRITTEN_FILE)? };
         self.encoded.writing = Some(wire::encode_writing(&writing)?);
         let files = self.writing.insert(writing).files;
         self.schema(&[files])

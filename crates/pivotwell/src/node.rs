@@ -185,12 +185,8 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         name: flags.name.unwrap_or_else(|| default_name(&flags.listen.to_string())),
         advertise: flags.advertise.or_else(host_name).unwrap_or("localhost".into()),
         limits: flags.operations.limits(),
-<<<<<<< main
         file_list_memory: Bytes(crate::machine::memory().map_or(u64::MAX, |it| it.0) / 2),
-||||||| base
-=======
         catalog_wait: flags.operations.catalog_wait(),
->>>>>>> growth
         statement_memory: flags.operations.statement_memory,
         sql: flags.sql,
         flight: flags.flight,

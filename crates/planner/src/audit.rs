@@ -20,13 +20,14 @@ impl Planner {
             estimates: &mut self.estimates,
             next_join: &mut self.next_join,
             padded: Columns::new(),
+            is_order_seen: false,
         };
         let scans = audits.iter().flat_map(|audit| scans_of(audit, &read));
         let mut scans: Vec<_> = scans.map(|scan| translator.plan(scan)).collect();
         scans.retain(|scan| {
             scan.any(&|node| {
                 matches!(node, Plan::Source(Source { origin: Origin::Table(scan), .. })
-                    if !self.estimates.sift(scan).0.is_empty())
+                    if !self.estimates.sift(scan).is_empty())
             })
         });
         if !scans.is_empty() {

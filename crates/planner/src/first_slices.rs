@@ -52,16 +52,10 @@ impl Planner {
         let Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) = plan else {
             return None;
         };
-<<<<<<< main
         // The length of a series is certain, and a limit may rely on its being read in one piece.
         let is_known = self.estimates.is_counted(scan.table)
             || self.estimates.tables[scan.table.index()].sorted_by.is_some();
-        (!is_known && !scan.extents.is_empty()).then_some(scan)
-||||||| base
-        (!self.estimates.is_counted(scan.table) && !scan.extents.is_empty()).then_some(scan)
-=======
-        (!self.estimates.is_counted(scan.table) && !scan.rows.is_empty()).then_some(scan)
->>>>>>> growth
+        (!is_known && !scan.rows.is_empty()).then_some(scan)
     }
 
     fn begin_scans_in(&mut self, plan: &mut Plan, needed: &Columns) {

@@ -26,27 +26,15 @@ use self::demand::{CHEAP_WORK, Demand, awaits_filter};
 use crate::adapt::{self, Gate};
 use crate::estimates::Estimates;
 use crate::forecast::{Flow, Forecast};
-<<<<<<< main
-use crate::later_rounds::awaits_later_rounds;
-||||||| base
-=======
 use crate::in_place::{BuildTables, Fetches, TableRead};
->>>>>>> growth
+use crate::later_rounds::awaits_later_rounds;
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
-<<<<<<< main
-use crate::slicing::{Portion, Slicer, room_for_slices};
-use crate::stage::{Launched, Stage};
-use crate::translate::comes_sorted;
-||||||| base
-use crate::slicing::{Portion, Slicer, room_for_slices};
-use crate::stage::{Launched, Stage};
-=======
 use crate::slicing::{Cutter, Portion, Slicer, room_for_slices};
 use crate::stage::{Launched, Stage, StageScan};
->>>>>>> growth
+use crate::translate::comes_sorted;
 
 /// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
 const FEW_EDGES: f64 = 50_000.0;
@@ -117,17 +105,14 @@ impl Planner {
                     ..demand
                 };
                 let mut pipelines = self.prepare(&mut apply.input, below);
-<<<<<<< main
-                let is_whole = !awaits_later_rounds(apply, &self.estimates);
-||||||| base
-=======
                 self.arrange_grouping_sets(apply, &pipelines);
->>>>>>> growth
+                let is_whole = !awaits_later_rounds(apply, &self.estimates);
                 if let Some(layout) = &apply.needs
                     && pipelines.first_mut().is_some_and(|it| !(is_whole && it.try_gather(layout)))
                 {
                     let layout = &layout.clone();
-                    if !demand.held_back
+                    if is_whole
+                        && !demand.held_back
                         && let Some(split) =
                             self.finish_own_keys(apply, &pipelines[0], below.needed)
                     {
@@ -432,13 +417,7 @@ impl Planner {
             }),
             build_tables: BuildTables(pipeline.build_tables.as_slice().into()),
             usual: pipeline.usual_time(&portions, &self.estimates),
-<<<<<<< main
-            ordered: pipeline.cut.is_ordered(),
-||||||| base
-            ordered: pipeline.cut == Cut::Keys,
-=======
-            ordered: is_ordered,
->>>>>>> growth
+            ordered: is_ordered || pipeline.cut == Cut::Rows,
             repeatable: pipeline.repeatable,
             steady_marks: fragment.sink.layout == Layout::Result
                 && pipeline.writes_marks()

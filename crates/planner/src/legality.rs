@@ -214,18 +214,7 @@ pub fn check(fragment: &Fragment, cut: Cut, estimates: &Estimates) -> Result<()>
                 let is_shuffle = join.strategy() == Strategy::Shuffle;
                 let sees_all = is_shuffle && matches!(cut, Cut::Buckets | Cut::Whole);
                 let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
-<<<<<<< main
-                let finds_matches = join.build.broadcast.is_some()
-                    || !matches!(cut, Cut::Anywhere | Cut::Keys | Cut::Rows);
-                let draws = join.residual.iter().any(|&expr| estimates.expr(expr).volatile);
-                finds_matches && (sees_all || !decides_build) && !(draws && join.marks.is_some())
-||||||| base
-                let finds_matches =
-                    join.build.broadcast.is_some() || !matches!(cut, Cut::Anywhere | Cut::Keys);
-                let draws = join.residual.iter().any(|&expr| estimates.expr(expr).volatile);
-                finds_matches && (sees_all || !decides_build) && !(draws && join.marks.is_some())
-=======
-                let finds_matches = !is_shuffle || !matches!(cut, Cut::Anywhere | Cut::Keys);
+                let finds_matches = !is_shuffle || !matches!(cut, Cut::Anywhere | Cut::Keys | Cut::Rows);
                 let mut residual = join.residual.iter().map(|&expr| estimates.expr(expr));
                 let needs_all_matches = residual.any(|it| it.volatile || it.keeps_first_match);
                 finds_matches
@@ -234,7 +223,6 @@ pub fn check(fragment: &Fragment, cut: Cut, estimates: &Estimates) -> Result<()>
             }
             Step::Apply(Operator::Window(window)) if cut == Cut::Keys => {
                 window.division.is_some() && std::ptr::eq(step, &fragment.steps[0])
->>>>>>> growth
             }
             Step::Apply(Operator::FinalAggregate(_) | Operator::Window(_)) => {
                 let mut before = fragment.steps.iter().take_while(|it| !std::ptr::eq(*it, step));

@@ -19,13 +19,9 @@ mod first_slices;
 mod forecast;
 mod giant_windows;
 mod graph;
-<<<<<<< main
-mod later_rounds;
-||||||| base
-=======
 mod in_place;
 mod late_columns;
->>>>>>> growth
+mod later_rounds;
 mod launch;
 mod legality;
 mod lifetimes;

@@ -35,13 +35,6 @@ pub enum Cut {
     Whole,
 }
 
-impl Cut {
-    /// Whether the order of the slices is that of their rows.
-    pub fn is_ordered(self) -> bool {
-        matches!(self, Self::Keys | Self::Rows)
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Pipeline {
     pub source: Source,
@@ -153,9 +146,9 @@ impl Pipeline {
         self.steps.is_empty() && matches!(self.source.origin, Origin::Sealed { .. })
     }
 
-    /// Whether its slices, one after another, yield all rows in the order of a sort or a window.
+    /// Whether its slices, one after another, yield all rows in the order of a series, a sort or a window.
     pub fn is_ordered(&self) -> bool {
-        self.cut == Cut::Keys && self.path.is_empty() && self.fanouts.is_empty()
+        self.cut == Cut::Rows || self.cut == Cut::Keys && self.path.is_empty() && self.fanouts.is_empty()
     }
 
     /// Whether one bucket has much of its source.
@@ -281,16 +274,6 @@ impl Pipeline {
                 self.few &= self.cut != Cut::Keys;
             }
             Operator::TopN(_) => {}
-<<<<<<< main
-            Operator::Sort { keys, fetch } => {
-                self.repeatable &= fetch.is_none() || self.has_one_order(keys, estimates)
-            }
-            Operator::Limit { .. }
-                if matches!(self.steps.last(), Some(Step::Apply(Operator::Sort { keys, .. }))
-                    if self.repeatable && self.has_one_order(keys, estimates)) => {}
-||||||| base
-            Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
-=======
             Operator::Divert(diversion) => {
                 let is_first = estimates.exchange(diversion.sink.exchange).outputs.is_empty();
                 let field = own_keys::scanned_field(self, &self.steps, diversion.key, estimates);
@@ -304,8 +287,12 @@ impl Pipeline {
                 self.skewed = false;
                 self.layout.take_if(|_| !filter.keeps_hot);
             }
-            Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
->>>>>>> growth
+            Operator::Sort { keys, fetch } => {
+                self.repeatable &= fetch.is_none() || self.has_one_order(keys, estimates)
+            }
+            Operator::Limit { .. }
+                if matches!(self.steps.last(), Some(Step::Apply(Operator::Sort { keys, .. }))
+                    if self.repeatable && self.has_one_order(keys, estimates)) => {}
             // One that is never reached chooses no rows, so they are the same each time.
             Operator::Limit { skip: 0, fetch: Some(fetch) }
                 if self.has_fewer(*fetch, estimates) => {}

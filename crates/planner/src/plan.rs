@@ -12,12 +12,8 @@ use pivotwell_protocol::{
     RuntimeFilter, Side, Size, Span, StageId, Strategy, TableId,
 };
 
-<<<<<<< main
 use crate::later_rounds::LaterRounds;
-||||||| base
-=======
 use crate::table_rows::TableRows;
->>>>>>> growth
 
 pub type Columns = BTreeSet<ColumnId>;
 

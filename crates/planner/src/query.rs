@@ -216,33 +216,9 @@ pub struct Table {
     /// The catalog's row count, which may be wrong by any factor.
     pub catalog_rows: Rows,
     /// The files, pinned for the whole query.
-<<<<<<< main
-    pub files: Vec<ListedFile>,
+    pub files: TableSnapshot,
     /// Of a series: the order of its rows, which a limit and the client get to see.
     pub sorted_by: Option<SortKey>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListedFile {
-    pub file: Arc<File>,
-    /// The rows of each row group, and its uncompressed size.
-    pub row_groups: Vec<(Rows, Bytes)>,
-    /// One for each row group, one for them all, or none.
-    pub zones: Arc<[Zone]>,
-||||||| base
-    pub files: Vec<ListedFile>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListedFile {
-    pub file: Arc<File>,
-    /// The rows of each row group, and its uncompressed size.
-    pub row_groups: Vec<(Rows, Bytes)>,
-    /// One for each row group, one for them all, or none.
-    pub zones: Arc<[Zone]>,
-=======
-    pub files: TableSnapshot,
->>>>>>> growth
 }
 
 impl Query {
@@ -281,9 +257,9 @@ impl Query {
                 Scan { .. } | Shared { .. } if !is_single => {}
                 // The one row that a query without `FROM` reads.
                 Scan { table, .. }
-                    if let [only] = &self.tables[table.index()].files[..]
-                        && only.file.stored.is_none()
-                        && matches!(only.row_groups[..], [(Rows(1), _)]) => {}
+                    if let files = self.tables[table.index()].files.files()
+                        && (files.summary().files, files.summary().rows) == (1, Rows(1))
+                        && files.iter().all(|only| only.stored_id().is_none()) => {}
                 _ => return false,
             }
         }

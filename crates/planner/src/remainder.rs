@@ -4,13 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 
 use pivotwell_protocol::{
-<<<<<<< main
-    ColumnId, Error, ExchangeId, JoinKind, Operator, Side, SqlState, StageId, Strategy, Value,
-||||||| base
-    ColumnId, Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value,
-=======
-    BucketRange, ColumnId, Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value,
->>>>>>> growth
+    BucketRange, ColumnId, Error, ExchangeId, JoinKind, Operator, Side, SqlState, StageId, Strategy, Value,
 };
 
 use crate::estimates::restricted;
@@ -44,14 +38,7 @@ impl Planner {
             self.commands.push(Command::Stop(id));
         }
         let stage = &self.stages[id.index()];
-<<<<<<< main
-        let is_answer = stage.fragment.sink.exchange == self.result;
-        if is_answer && stage.cut.is_ordered() && stage.slices_left > 0 {
-||||||| base
-        if stage.cut == Cut::Keys && stage.slices_left > 0 {
-=======
         if stage.is_ordered && stage.slices_left > 0 {
->>>>>>> growth
             // Its slices are the order of the answer, which a second stage could not take up.
             self.commands.push(Command::Fail(Error::internal("an ordered result was halted")));
         }

@@ -33,20 +33,10 @@ use crate::stage::{Launched, PlannedSlice};
 const SHUFFLE_WAVES: usize = 3;
 /// The most of its inputs that one task should have to hold.
 const LARGEST_BUCKET_SLICE: Bytes = Bytes::mib(24);
-<<<<<<< main
-const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
 /// A slice of an answer lies whole on its worker, and then on the coordinator.
 const LARGEST_PAGE: Bytes = Bytes::mib(64);
-/// Slices take the coordinator's memory, and a series is one row group of any length. So a query
-/// may be only so many slices ahead of those that it has committed, and more in a large cluster.
-||||||| base
-const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
-/// Slices take the coordinator's memory, and a series is one row group of any length. So a query
-/// may be only so many slices ahead of those that it has committed, and more in a large cluster.
-=======
 /// Slices take the coordinator's memory. So a query may be only so many slices
 /// ahead of those that it has committed, and more in a large cluster.
->>>>>>> growth
 const SLICES_AHEAD: usize = 131_072;
 const SLICES_AHEAD_A_SLOT: usize = 32;
 /// One that finds so many queries running gets half of that, and one that finds twice as many a third.
@@ -123,61 +113,6 @@ impl Portion {
 }
 
 impl Slicer<'_> {
-<<<<<<< main
-    /// At least one slice, even of an empty source.
-    pub fn cut(&self) -> Vec<Portion> {
-        let mut portions = match (&self.pipeline.source.origin, self.pipeline.cut) {
-            (Origin::Table(scan), cut) => {
-                let (wanted, skipped) = self.estimates.sift(scan);
-                let mut portions = match cut {
-                    // The rows of a merge must stay in their order.
-                    _ if cut == Cut::Whole || self.estimates.filing == Some(Filing::OneFile) => {
-                        vec![Portion::of_extents(wanted)]
-                    }
-                    _ => {
-                        let slices = self.by_rows(&wanted).into_iter().flat_map(in_short_orders);
-                        let portions = slices.map(Portion::of_extents).collect();
-                        if cut == Cut::Rows { portions } else { spread(portions) }
-                    }
-                };
-                skipping::deal(&mut portions, skipped);
-                let awaited = match self.fragment.sink.layout {
-                    Layout::Result => self.estimates.filing.is_none(),
-                    _ => self.costs.adaptive && !self.estimates.is_counted(scan.table),
-                };
-                if awaited {
-                    hasten_first_rows(&mut portions);
-                }
-                portions
-||||||| base
-    /// At least one slice, even of an empty source.
-    pub fn cut(&self) -> Vec<Portion> {
-        let mut portions = match (&self.pipeline.source.origin, self.pipeline.cut) {
-            (Origin::Table(scan), cut) => {
-                let (wanted, skipped) = self.estimates.sift(scan);
-                let mut portions = match cut {
-                    // The rows of a merge must stay in their order.
-                    _ if cut == Cut::Whole || self.estimates.filing == Some(Filing::OneFile) => {
-                        vec![Portion::of_extents(wanted)]
-                    }
-                    _ => spread(
-                        self.by_rows(&wanted)
-                            .into_iter()
-                            .flat_map(in_short_orders)
-                            .map(Portion::of_extents)
-                            .collect(),
-                    ),
-                };
-                skipping::deal(&mut portions, skipped);
-                let awaited = match self.fragment.sink.layout {
-                    Layout::Result => self.estimates.filing.is_none(),
-                    _ => self.costs.adaptive && !self.estimates.is_counted(scan.table),
-                };
-                if awaited {
-                    hasten_first_rows(&mut portions);
-                }
-                portions
-=======
     /// At least one slice, even of an empty source. Of a long scan, also what cuts the others.
     pub fn cut(&self) -> (Vec<Portion>, Option<Cutter>) {
         let parts = match &self.pipeline.source.origin {
@@ -186,35 +121,12 @@ impl Slicer<'_> {
         };
         let mut portions = match self.pipeline.cut {
             Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
-            Cut::Anywhere => {
+            Cut::Anywhere | Cut::Rows => {
                 self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
->>>>>>> growth
             }
-<<<<<<< main
-            (Origin::Sealed { parts, .. }, cut) => match cut {
-                Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
-                Cut::Anywhere | Cut::Rows => {
-                    self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
-                }
-                Cut::Buckets => self.by_buckets(parts),
-                Cut::HotBuckets => self.within_buckets(parts),
-                Cut::Keys => self.by_keys(parts),
-            },
-||||||| base
-            (Origin::Sealed { parts, .. }, cut) => match cut {
-                Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
-                Cut::Anywhere => {
-                    self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
-                }
-                Cut::Buckets => self.by_buckets(parts),
-                Cut::HotBuckets => self.within_buckets(parts),
-                Cut::Keys => self.by_keys(parts),
-            },
-=======
             Cut::Buckets => self.by_buckets(parts),
             Cut::HotBuckets => self.within_buckets(parts),
             Cut::Keys => self.by_keys(parts),
->>>>>>> growth
         };
         if portions.is_empty() {
             portions.push(Portion::of_positions(Positions::default()));
@@ -262,7 +174,7 @@ impl Slicer<'_> {
         };
         let long = (work / task.end).min((certain / task.end).max(guessed as f64));
         let count = ((work / task.start) as usize).min((slots * waves).max(long as usize));
-        let at_least = self.at_least.max(self.fewest_pages(*input_rows));
+        let at_least = self.at_least.max(self.fewest_pages(self.pipeline.input_rows));
         count.min(self.costs.widest(work)).max(at_least).min(self.at_most).max(1)
     }
 
@@ -277,90 +189,6 @@ impl Slicer<'_> {
         (bytes / LARGEST_PAGE.0 as f64) as usize
     }
 
-<<<<<<< main
-    fn by_rows(&self, extents: &[Extent]) -> Vec<Vec<Extent>> {
-        let rows = rows_of(extents) as f64;
-        let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.estimates);
-        let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
-        // Far slices that are all sent at once wait for the store once, and together.
-        let is_far = extents.first().is_some_and(|extent| extent.rows.file.is_far());
-        let waves = if is_far { FAR_TASKS_A_SLOT } else { SCAN_WAVES };
-        let by_files = (extents.len() / EXTENTS_WORTH_A_SLICE).min(self.costs.slots() * waves);
-        let at_most = self.at_most.max(extents.len());
-        let mut count = Self { at_most, ..*self }.count(-saved, waves).max(by_files);
-        if self.pipeline.work < cost::scan(8.0, 50.0) {
-            let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
-            count = count.min(extents.len().max(parts).max(self.at_least));
-        }
-        count = count.max((bytes.0 / LARGEST_SCAN_SLICE.0) as usize).max(self.fewest_pages(rows));
-        let target = (rows / count.clamp(1, at_most.max(1)) as f64).max(1.0);
-        let units = extents.iter().flat_map(|extent| {
-            let parts = (extent.len() as f64 / target).round().max(1.0) as u64;
-            divide(0..extent.len(), parts).map(move |part| part_of(extent, part))
-        });
-        // A slice of stored files takes only those that the same worker is to read.
-        let holder = |unit: &Extent, choice: usize| {
-            let stored = unit.rows.file.stored.as_ref().filter(|_| count > 1)?;
-            Some(stored.holders.get(choice)?.disk)
-        };
-        let mut homes = BTreeMap::<_, Vec<_>>::new();
-        for (position, unit) in units.enumerate() {
-            homes.entry(holder(&unit, 0)).or_default().push((unit.len() as f64, (position, unit)));
-        }
-        // Those that share their second holder go together, so that it can take the slice over.
-        let packed = homes.into_values().flat_map(|mut units| {
-            units.sort_by_key(|(_, (_, unit))| holder(unit, 1));
-            pack(units.into_iter(), target)
-        });
-        let mut packed: Vec<_> = packed.collect();
-        packed.sort_by_key(|units| units[0].0);
-        let extents = |units: Vec<(usize, Extent)>| units.into_iter().map(|it| it.1).collect();
-        packed.into_iter().map(extents).collect()
-    }
-
-||||||| base
-    fn by_rows(&self, extents: &[Extent]) -> Vec<Vec<Extent>> {
-        let rows = rows_of(extents) as f64;
-        let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.estimates);
-        let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
-        // Far slices that are all sent at once wait for the store once, and together.
-        let is_far = extents.first().is_some_and(|extent| extent.rows.file.is_far());
-        let waves = if is_far { FAR_TASKS_A_SLOT } else { SCAN_WAVES };
-        let by_files = (extents.len() / EXTENTS_WORTH_A_SLICE).min(self.costs.slots() * waves);
-        let at_most = self.at_most.max(extents.len());
-        let mut count = Self { at_most, ..*self }.count(-saved, waves).max(by_files);
-        if self.pipeline.work < cost::scan(8.0, 50.0) {
-            let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
-            count = count.min(extents.len().max(parts).max(self.at_least));
-        }
-        count = count.max((bytes.0 / LARGEST_SCAN_SLICE.0) as usize);
-        let target = (rows / count.clamp(1, at_most.max(1)) as f64).max(1.0);
-        let units = extents.iter().flat_map(|extent| {
-            let parts = (extent.len() as f64 / target).round().max(1.0) as u64;
-            divide(0..extent.len(), parts).map(move |part| part_of(extent, part))
-        });
-        // A slice of stored files takes only those that the same worker is to read.
-        let holder = |unit: &Extent, choice: usize| {
-            let stored = unit.rows.file.stored.as_ref().filter(|_| count > 1)?;
-            Some(stored.holders.get(choice)?.disk)
-        };
-        let mut homes = BTreeMap::<_, Vec<_>>::new();
-        for (position, unit) in units.enumerate() {
-            homes.entry(holder(&unit, 0)).or_default().push((unit.len() as f64, (position, unit)));
-        }
-        // Those that share their second holder go together, so that it can take the slice over.
-        let packed = homes.into_values().flat_map(|mut units| {
-            units.sort_by_key(|(_, (_, unit))| holder(unit, 1));
-            pack(units.into_iter(), target)
-        });
-        let mut packed: Vec<_> = packed.collect();
-        packed.sort_by_key(|units| units[0].0);
-        let extents = |units: Vec<(usize, Extent)>| units.into_iter().map(|it| it.1).collect();
-        packed.into_iter().map(extents).collect()
-    }
-
-=======
->>>>>>> growth
     /// Slices that each read the outputs of one worker, unless far more workers hold them than there
     /// should be slices.
     fn where_they_lie(&self, parts: &[Blocks], buckets: BucketRange, count: usize) -> Vec<Portion> {

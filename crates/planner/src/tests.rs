@@ -42,27 +42,8 @@ fn star(tables: &[Declared]) -> Query {
         ColumnId(columns.len() as u32 - 1)
     };
     let mut scan = |(name, catalog, truth): Declared, fields: &[ColumnId]| {
-<<<<<<< main
-        let groups =
-            (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
-        let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
-        let files = vec![ListedFile { file: Arc::default(), row_groups, zones: Arc::default() }];
-        listed.push(Table {
-            name: name.into(),
-            catalog_rows: Rows(catalog),
-            files,
-            sorted_by: None,
-        });
-||||||| base
-        let groups =
-            (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
-        let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
-        let files = vec![ListedFile { file: Arc::default(), row_groups, zones: Arc::default() }];
-        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
-=======
         let files = TableSnapshot::of_listing(&[file_of(truth)]);
-        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
->>>>>>> growth
+        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files, sorted_by: None });
         let (table, fields) =
             (TableId(listed.len() as u32 - 1), fields.iter().copied().enumerate().collect());
         Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 }
@@ -489,32 +470,21 @@ fn lookup() -> Story {
     Story::of(query, &tables, Settings { adaptive: false, ..Settings::default() })
 }
 
-<<<<<<< main
-/// A known issue. Slices are cut on the scheduler's thread, which all queries share.
 #[test]
-#[should_panic(expected = "it has dealt out 999 row groups")]
 fn n17_a_lookup_is_cut_without_a_step_for_each_row_group() {
     let story = lookup();
-    let dealt: usize = story.planner.stages[0].portions.iter().map(|it| it.skipped.len()).sum();
-    assert!(dealt < 100, "it has dealt out {dealt} row groups");
+    let portions = story.planner.stages[0].portions.iter();
+    let dealt: usize = portions.map(|it| it.skipped.ranges().count()).sum();
+    assert!(dealt < 100, "it has dealt out {dealt} ranges of rows");
 }
 
 #[test]
 fn a_lookup_in_an_ordered_table_is_one_slice() {
     let story = lookup();
-    let [only] = &story.stages[0].slices[..] else { panic!("it was cut into several") };
-    let [Piece::Rows(read)] = &only.slice.pieces[..] else { panic!("it reads other row groups") };
-||||||| base
-    let story = Story::of(query, &tables, Settings { adaptive: false, ..Settings::default() });
-    let [only] = &story.stages[0].slices[..] else { panic!("it was cut into several") };
-    let [Piece::Rows(read)] = &only.slice.pieces[..] else { panic!("it reads other row groups") };
-=======
-    let story = Story::of(query, &tables, Settings { adaptive: false, ..Settings::default() });
     assert_eq!((story.stages[0].slices.len(), story.stages[0].uncut()), (1, 0));
     let (scan, only) = (story.stages[0].scan.as_ref().unwrap(), &story.stages[0].slices[0]);
     let files: Vec<_> = scan.files(only.positions.ranges()).collect();
     let [read] = &files[..] else { panic!("it reads other row groups") };
->>>>>>> growth
     assert_eq!(read.rows, 471 * ROW_GROUP..472 * ROW_GROUP);
     assert_eq!(story.planner.stages[0].input_rows, 1e8);
 }

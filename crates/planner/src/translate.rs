@@ -86,19 +86,15 @@ impl Translator<'_> {
                     aggregate.calls.iter().any(|it| self.estimates.expr(it.call).volatile);
                 aggregated(self.plan(*input), aggregate)
             }
-<<<<<<< main
-            Relation::Window { input, window, by_round } => {
+            Relation::Window { input, mut window, by_round } => {
                 let id = window.calls.first().map(|call| call.0);
                 self.estimates.windows_by_round.extend(id.zip(by_round));
-||||||| base
-            Relation::Window { input, window } => {
-=======
-            Relation::Window { input, mut window } => {
+                // More rounds can be added only to the input of a window that is in one piece.
+                window.division.take_if(|_| by_round.is_some());
                 // Users count on the order that a window over all rows leaves. Only the result keeps that of ranges.
                 window.division.take_if(|_| self.is_order_seen && window.partition.is_empty());
                 self.is_order_seen |= window.division.is_none()
                     && window.calls.iter().any(|call| self.estimates.expr(call.1).volatile);
->>>>>>> growth
                 let mut input = self.plan(*input);
                 if let Some(top_n) = &window.top_n {
                     input = input.apply(Operator::TopN(top_n.clone()));

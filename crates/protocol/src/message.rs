@@ -104,9 +104,6 @@ pub enum Order {
     Detours(Vec<String>),
     /// The worker at this address cannot call this one, so the link should be checked from here too.
     Probe(String),
-    /// The holder at this address is silent, and may well come back. For [`Pace::patience`] from now,
-    /// no read of its outputs gives up.
-    Await(String),
     /// Discards one output of a finished attempt, and keeps its others.
     Discard { query: QueryId, attempt: AttemptId, exchange: ExchangeId },
 }
@@ -246,6 +243,8 @@ pub struct Heartbeat {
     pub scratch: Scratch,
     /// The queries that must make room on its disk, each with its error in case that it cannot.
     pub evicted: Vec<(QueryId, Error)>,
+    /// The queries whose outputs take too much of its memory to keep track of. They must fail.
+    pub evicted_from_memory: Vec<(QueryId, Error)>,
     /// The queries that have an attempt here which makes very long calls. It makes room beside those.
     pub stalled: BTreeSet<QueryId>,
     pub wear: Wear,

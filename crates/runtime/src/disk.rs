@@ -154,12 +154,12 @@ impl Disk {
 
     /// The query's coordinator has been told to make room. It may go on with what it cannot give up.
     pub fn pardon(&self, query: QueryId) {
-        self.usage.lock().queries.entry(query).and_modify(|holding| holding.must_go = false);
+        self.usage.lock().scratch.pardon(query);
     }
 
     pub fn scratch(&self) -> Scratch {
         let usage = self.usage.lock();
-        let used = usage.queries.iter().map(|(&query, holding)| (query, Bytes(holding.bytes)));
+        let used = usage.scratch.iter().map(|(query, bytes)| (query, Bytes(bytes)));
         Scratch { size: Bytes(self.limit.0.saturating_sub(usage.kept)), used: used.collect() }
     }
 

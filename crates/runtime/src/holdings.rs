@@ -3,6 +3,7 @@
 //! The user who has most loses their largest queries, whoever needed the last of the room.
 
 use std::collections::HashMap;
+use std::mem::{replace, take};
 
 use pivotwell_protocol::{Payer, QueryId};
 
@@ -21,6 +22,8 @@ struct Holding {
     bytes: u64,
     payer: Payer,
     is_evicted: bool,
+    /// It was evicted, and has yet to make room. A [pardon](Holdings::pardon) does not end that.
+    owes_room: bool,
 }
 
 /// How many queries have been told to make room, and how many of those have.
@@ -60,8 +63,10 @@ impl Holdings {
         self.total -= bytes;
         if let Some(holding) = self.queries.get_mut(&query) {
             holding.bytes -= bytes;
+            if holding.bytes == 0 || !holding.is_evicted {
+                self.evictions.ended += u64::from(take(&mut holding.owes_room));
+            }
             if holding.bytes == 0 {
-                self.evictions.ended += u64::from(holding.is_evicted);
                 self.queries.remove(&query);
             }
         }
@@ -108,8 +113,19 @@ impl Holdings {
     }
 
     fn evict(&mut self, query: QueryId) {
-        self.queries.entry(query).and_modify(|it| it.is_evicted = true);
-        self.evictions.begun += 1;
+        if let Some(holding) = self.queries.get_mut(&query) {
+            holding.is_evicted = true;
+            self.evictions.begun += u64::from(!replace(&mut holding.owes_room, true));
+        }
+    }
+
+    /// Lets an evicted query go on. It has made room once it gives back any part of what it holds.
+    pub fn pardon(&mut self, query: QueryId) {
+        self.queries.entry(query).and_modify(|it| it.is_evicted = false);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (QueryId, u64)> {
+        self.queries.iter().map(|(&query, it)| (query, it.bytes))
     }
 
     pub fn is_evicted(&self, query: QueryId) -> bool {
@@ -123,5 +139,26 @@ impl Holdings {
 
     pub fn evictions(&self) -> Evictions {
         self.evictions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pardoned_query_has_made_room_only_when_it_gives_something_back() {
+        let (mut holdings, large) = (Holdings::default(), QueryId(1));
+        holdings.add(large, 100);
+        for _ in 0..2 {
+            holdings.evict_down_to(50);
+            assert!(holdings.is_evicted(large));
+            holdings.pardon(large);
+            assert!(!holdings.is_evicted(large));
+            assert!(matches!(holdings.evictions(), Evictions { begun: 1, ended: 0 }));
+        }
+        holdings.release(large, 30);
+        holdings.release(large, 70);
+        assert!(matches!(holdings.evictions(), Evictions { begun: 1, ended: 1 }));
     }
 }

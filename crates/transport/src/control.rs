@@ -5,12 +5,8 @@
 //! another cluster.
 
 mod claims;
-<<<<<<< main
-mod silence;
-||||||| base
-=======
 mod envelope;
->>>>>>> growth
+mod silence;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -152,12 +148,8 @@ pub async fn join(
     hello: Hello,
     allegiance: &Allegiance,
     reports: impl Stream<Item = Report> + Send + 'static,
-<<<<<<< main
-    is_needed_elsewhere: impl Fn() -> bool + Send + Sync + 'static,
-||||||| base
-=======
     peers: Client,
->>>>>>> growth
+    is_needed_elsewhere: impl Fn() -> bool + Send + Sync + 'static,
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let version = MetadataValue::try_from(&hello.version).map_err(Error::internal)?;
     let reports = stream::iter([Report::Hello(hello)]).chain(reports);
@@ -173,19 +165,13 @@ pub async fn join(
     let path = http::uri::PathAndQuery::from_static(PATH);
     let response = client.streaming(request, path, Postcard::new()).await.map_err(broken)?;
     let host = standing(response.metadata()).map_err(broken)?;
-<<<<<<< main
     let silence = silence::watch(channel, coordinator.to_owned(), is_needed_elsewhere);
-    let mut orders = response.into_inner().map_err(broken).take_until(silence.boxed());
+    let orders = response.into_inner().map_err(broken);
+    let mut orders = orders.take_until(silence.boxed());
     let next = move |cx: &mut Context<'_>| {
         orders.poll_next_unpin(cx).map(|order| order.or_else(|| orders.take_result().map(Err)))
     };
-    Ok((host, stream::poll_fn(next).boxed()))
-||||||| base
-    Ok((host, response.into_inner().map_err(broken).boxed()))
-=======
-    let orders = response.into_inner().map_err(broken);
-    Ok((host, orders.and_then(move |down| opener.clone().open(down)).boxed()))
->>>>>>> growth
+    Ok((host, stream::poll_fn(next).and_then(move |down| opener.clone().open(down)).boxed()))
 }
 
 fn broken(status: Status) -> Error {
@@ -373,33 +359,18 @@ mod tests {
         let (address, mut links) = coordinator().await;
         let beat = Report::Heartbeat(Heartbeat::default());
         let reports = stream::iter([beat.clone()]).chain(stream::pending());
-<<<<<<< main
-        let mut orders =
-            join(&address, hello(version()), &Allegiance::default(), reports, || false)
-                .await
-                .unwrap()
-                .1;
-||||||| base
-        let mut orders =
-            join(&address, hello(version()), &Allegiance::default(), reports).await.unwrap().1;
-=======
-        let mut orders = join(&address, hello(version()), &Allegiance::default(), reports, peers())
+        let mut orders = join(&address, hello(version()), &Allegiance::default(), reports, peers(), || false)
             .await
             .unwrap()
             .1;
->>>>>>> growth
 
         let mut link = links.recv().await.unwrap();
         assert_eq!(link.hello, hello(version()));
         assert_eq!(link.reports.next().await, Some(beat));
 
         let large = Order::Open {
-<<<<<<< main
-            smallest_budget: Default::default(),
-||||||| base
-=======
             route: Vec::new(),
->>>>>>> growth
+            smallest_budget: Default::default(),
             term: Term::first(QueryId(7)),
             program: vec![3; 20 << 20].into(),
             recoverable: false,
@@ -422,12 +393,8 @@ mod tests {
             hello(version()),
             &Allegiance::default(),
             UnboundedReceiverStream::new(reports),
-<<<<<<< main
-            || false,
-||||||| base
-=======
             peers(),
->>>>>>> growth
+            || false,
         )
         .await;
         let mut link = links.recv().await.unwrap();
@@ -439,16 +406,7 @@ mod tests {
     async fn a_worker_of_another_version_is_told_both_versions() {
         let (address, mut links) = coordinator().await;
         let refusal =
-<<<<<<< main
-            join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending(), || false)
-||||||| base
-        let refusal = join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending())
-            .await
-            .err()
-            .unwrap();
-=======
-            join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending(), peers())
->>>>>>> growth
+            join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending(), peers(), || false)
                 .await
                 .err()
                 .unwrap();

@@ -28,16 +28,8 @@ pub use files::FileService;
 pub use forward::Forwarder;
 pub(crate) use manifests::{Offer, OfferedManifests};
 pub(crate) use server::forwarding;
-<<<<<<< main
 pub use server::{serve, serve_worker, stuck};
-pub use traffic::{QueryTraffic, Traffic};
-||||||| base
-pub use server::{serve, serve_worker};
-pub use traffic::{QueryTraffic, Traffic};
-=======
-pub use server::{serve, serve_worker};
 pub use traffic::{FileWait, QueryTraffic, Traffic};
->>>>>>> growth
 
 /// A ticket.
 #[derive(serde::Serialize, serde::Deserialize)]

@@ -158,33 +158,19 @@ impl Incarnation {
     fn take(&mut self, order: Order) -> Result<()> {
         self.notice_displacement()?;
         match order {
-<<<<<<< main
-            Order::Open { term, program, recoverable, payer, owners, smallest_budget } => {
+            Order::Open { term, program, recoverable, payer, owners, route, smallest_budget } => {
                 let smallest = memory::Budget::new(smallest_budget.max(memory::SMALLEST_BUDGET), 1);
                 pivotwell_dialect::size::set_portable_row_limit(smallest.row());
-||||||| base
-            Order::Open { term, program, recoverable, payer, owners } => {
-=======
-            Order::Open { term, program, recoverable, payer, owners, route } => {
->>>>>>> growth
                 let user = payer.user.clone();
                 self.node.store.bookkeeping().enroll(term.query, payer.clone());
                 self.node.disk.enroll(term.query, payer);
                 return self.open(term, owners, program, user, route, recoverable);
             }
-<<<<<<< main
-            Order::Seal { query: id, manifest } => {
+            Order::Seal { query: id, manifest, route } => {
                 if let Some(query) = self.queries.get_mut(&id) {
                     let entry = self.node.store.bookkeeping().charge_manifest(id, &manifest);
                     query.manifest_entries.insert(manifest.exchange, entry);
-||||||| base
-            Order::Seal { query, manifest } => {
-                if let Some(query) = self.queries.get_mut(&query) {
-=======
-            Order::Seal { query, manifest, route } => {
-                if let Some(query) = self.queries.get_mut(&query) {
                     query.open.sources.set_route(manifest.exchange, route);
->>>>>>> growth
                     Arc::make_mut(&mut query.manifests).insert(manifest.exchange, manifest);
                 }
             }
@@ -206,17 +192,12 @@ impl Incarnation {
             Order::Restart => self.node.wear.order_restart(),
             Order::Detours(workers) => self.node.peers.set_detours(workers),
             Order::Probe(peer) => self.node.peers.probe(vec![peer]),
-<<<<<<< main
-            Order::Await(holder) => self.node.peers.await_holder(holder),
-||||||| base
-=======
             Order::Due(ranks) => {
                 for (query, due) in ranks {
                     self.queries.get(&query).inspect(|query| query.open.due.revise(due));
                 }
                 self.node.turns.reorder();
             }
->>>>>>> growth
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
             Order::Discard { query, attempt, exchange } => {
@@ -388,17 +369,10 @@ impl Incarnation {
             pinned: self.node.wear.is_pinned(),
             running: running.collect(),
             links,
-<<<<<<< main
-            evicted: [self.node.disk.evicted(), self.node.store.bookkeeping().evicted()].concat(),
-            slow_sources: self.node.peers.slow_sources(),
-||||||| base
-            evicted: self.node.disk.evicted(),
-            slow_sources: self.node.peers.slow_sources(),
-=======
             scratch: self.node.disk.scratch(),
             evicted,
+            evicted_from_memory: self.node.store.bookkeeping().evicted(),
             stalled_readers: readers.collect(),
->>>>>>> growth
             usage,
         }))
     }

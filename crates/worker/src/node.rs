@@ -18,13 +18,7 @@ use pivotwell_filestore::FileStore;
 use pivotwell_formats::scan::{Files, Kept};
 use pivotwell_formats::storage::{Buckets, Export, Folders, Storage};
 use pivotwell_protocol::{
-<<<<<<< main
-    Bytes, Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
-||||||| base
-    Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
-=======
-    Error, Hello, Holder, QueryId, Result, SqlState, Target, Task, Wear, most_peers,
->>>>>>> growth
+    Bytes, Error, Hello, Holder, QueryId, Result, SqlState, Target, Task, Wear, most_peers,
 };
 use pivotwell_runtime::disk::{Disk, empty_folder};
 use pivotwell_runtime::failure::raise;

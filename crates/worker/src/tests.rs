@@ -73,12 +73,8 @@ impl Coordinator {
         let expr = (lit(1i64) / program::column(PROBE)).eq(lit(1i64));
         program.add_expr(&expr, &pivotwell_dialect::session_state().task_ctx()).unwrap();
         self.order(Order::Open {
-<<<<<<< main
-            smallest_budget: crate::memory::SMALLEST_BUDGET,
-||||||| base
-=======
             route: Vec::new(),
->>>>>>> growth
+            smallest_budget: crate::memory::SMALLEST_BUDGET,
             term,
             program: program.encode(),
             recoverable,

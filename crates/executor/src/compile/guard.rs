@@ -33,28 +33,16 @@ enum Use {
 /// With no `next` step, it stands before the sink.
 pub(super) fn before(next: Option<&Step>, input: Plan) -> Plan {
     let usage = match next {
-<<<<<<< main
-        None | Some(Step::Join(_)) => Use::Passes,
+        None
+        | Some(Step::Join(_) | Step::Apply(Operator::Divert(_) | Operator::HotKeyFilter(_))) => {
+            Use::Passes
+        }
         Some(Step::Apply(
             Operator::Project(_)
             | Operator::TopN(_)
             | Operator::Limit { .. }
             | Operator::Unnest { .. },
         )) => Use::Passes,
-||||||| base
-        None | Some(Step::Join(_)) => Use::Passes,
-        Some(Step::Apply(Operator::Project(_) | Operator::TopN(_) | Operator::Limit { .. })) => {
-            Use::Passes
-        }
-=======
-        None
-        | Some(Step::Join(_) | Step::Apply(Operator::Divert(_) | Operator::HotKeyFilter(_))) => {
-            Use::Passes
-        }
-        Some(Step::Apply(Operator::Project(_) | Operator::TopN(_) | Operator::Limit { .. })) => {
-            Use::Passes
-        }
->>>>>>> growth
         Some(Step::Apply(Operator::Sort { .. } | Operator::Window(_))) => Use::Keeps,
         Some(Step::Apply(_)) => Use::Regroups,
     };

@@ -15,16 +15,8 @@ use parking_lot::Mutex;
 use pivotwell_exchange::{OutputStore, OutputWriter};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_protocol::{
-<<<<<<< main
-    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Marks, Output,
-    QueryId, Rows, Sink, StepPositions, Task,
-||||||| base
-    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, Layout, Marks, Output, QueryId,
-    Rows, Sink, StepPositions, Task,
-=======
-    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, Layout, Output, QueryId, Rows,
+    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Output, QueryId, Rows,
     Sink, StepPositions, Task,
->>>>>>> growth
 };
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::meter::Meter;

@@ -42,11 +42,7 @@ use pivotwell_visit::TreeNode;
 use self::frames::Column;
 pub(super) use self::frames::Partition;
 use self::places::has_range_offset;
-<<<<<<< main
-||||||| base
-=======
 pub(super) use self::ranges::{in_ranges, is_divided};
->>>>>>> growth
 use self::spilled_rows::SpilledPartition;
 pub(super) use self::spilled_rows::SpilledRows;
 use super::operator::in_order;

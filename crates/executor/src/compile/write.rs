@@ -19,13 +19,7 @@ pub type Destinations = dyn Fn(&Target) -> Result<Arc<dyn Destination>> + Send +
 pub(super) fn if_asked(rows: Plan, sink: &Sink, task_env: &TaskEnv) -> Result<(Plan, Sink)> {
     let program = &task_env.program;
     let writing = program.writing().filter(|_| sink.layout == Layout::Result);
-<<<<<<< main
-    let Some(Writing { target, schema, refuses_nul, files }) = writing.cloned() else {
-||||||| base
-    let Some(Writing { target, schema, files }) = writing.cloned() else {
-=======
-    let Some(Writing { target, schema, files, changes }) = writing.cloned() else {
->>>>>>> growth
+    let Some(Writing { target, schema, refuses_nul, files, changes }) = writing.cloned() else {
         return Ok((rows, sink.clone()));
     };
     let destination = (task_env.destinations)(&target)?;
@@ -33,23 +27,13 @@ pub(super) fn if_asked(rows: Plan, sink: &Sink, task_env: &TaskEnv) -> Result<(P
     let yielded = result.clone();
     let exec = StreamExec::new("WriteExec", rows, move |batches, context| {
         let (schema, destination, result) = (schema.clone(), destination.clone(), result.clone());
-<<<<<<< main
-        write_files(batches, schema, refuses_nul, destination, crate::print::print, result, context)
-            .into_stream()
-            .boxed()
-||||||| base
-        write_files(batches, schema, destination, crate::print::print, result, context)
-            .into_stream()
-            .boxed()
-=======
         let reports = result.clone();
         let write =
-            |rows| write_files(rows, schema, destination, crate::print::print, result, context);
+            |rows| write_files(rows, schema, refuses_nul, destination, crate::print::print, result, context);
         match changes {
             Some(columns) => super::changes::divide(batches, columns, reports, write),
             None => write(batches).into_stream().boxed(),
         }
->>>>>>> growth
     });
     Ok((exec.with_schema(yielded).into_plan(), Sink { columns: vec![files], ..sink.clone() }))
 }

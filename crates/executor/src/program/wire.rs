@@ -39,13 +39,7 @@ pub(super) struct Encoded {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-<<<<<<< main
-pub(super) struct EncodedWriting(Target, Vec<u8>, bool, ColumnId);
-||||||| base
-pub(super) struct EncodedWriting(Target, Vec<u8>, ColumnId);
-=======
-pub(super) struct EncodedWriting(Target, Vec<u8>, ColumnId, Option<ChangeColumns>);
->>>>>>> growth
+pub(super) struct EncodedWriting(Target, Vec<u8>, bool, ColumnId, Option<ChangeColumns>);
 
 /// The last piece is the root. A placeholder in a piece is the position of an earlier piece.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,44 +165,20 @@ pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
 }
 
 pub(super) fn encode_writing(
-<<<<<<< main
-    Writing { target, schema, refuses_nul, files }: &Writing,
-||||||| base
-    Writing { target, schema, files }: &Writing,
-=======
-    Writing { target, schema, files, changes }: &Writing,
->>>>>>> growth
+    Writing { target, schema, refuses_nul, files, changes }: &Writing,
 ) -> Result<EncodedWriting> {
-<<<<<<< main
-    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *refuses_nul, *files))
-||||||| base
-    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *files))
-=======
-    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *files, *changes))
->>>>>>> growth
+    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *refuses_nul, *files, *changes))
 }
 
 pub(super) fn decode_writing(
-<<<<<<< main
-    EncodedWriting(target, schema, refuses_nul, files): &EncodedWriting,
-||||||| base
-    EncodedWriting(target, schema, files): &EncodedWriting,
-=======
-    EncodedWriting(target, schema, files, changes): &EncodedWriting,
->>>>>>> growth
+    EncodedWriting(target, schema, refuses_nul, files, changes): &EncodedWriting,
 ) -> Result<Writing> {
     Ok(Writing {
         target: target.clone(),
         schema: decode_schema(schema)?,
-<<<<<<< main
         refuses_nul: *refuses_nul,
         files: *files,
-||||||| base
-    Ok(Writing { target: target.clone(), schema: decode_schema(schema)?, files: *files })
-=======
-        files: *files,
         changes: *changes,
->>>>>>> growth
     })
 }
 

@@ -16,12 +16,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use pivotwell_listener::{Dialled, dial};
+use pivotwell_listener::dial;
 use pivotwell_server::flight::ALPN;
 use pivotwell_server::flight::contract::{
     BETWEEN_TOKEN_AND_SESSION, Position, SESSION_HEADER, TRANSACTION_HEADER, USER_HEADER,
 };
 use prost::Message;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 use tokio_stream::wrappers::WatchStream;
 use tokio_util::either::Either;
@@ -204,74 +205,10 @@ async fn open(
     port: u16,
     authority: Option<PathBuf>,
     uses_tls: Arc<AtomicBool>,
-<<<<<<< main
     bytes_heard: Arc<AtomicU64>,
 ) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
-    let socket = TcpStream::connect((&*host, port)).await?;
-    socket.set_nodelay(true)?;
-    let is_plain = !uses_tls.load(Relaxed) && is_local(socket.peer_addr()?.ip());
-    let count = move |bytes: &[u8]| _ = bytes_heard.fetch_add(bytes.len() as u64, Relaxed);
-    let socket = InspectReader::new(socket, count);
-    if is_plain {
-        return Ok(TokioIo::new(Either::Left(socket)));
-    }
-    uses_tls.store(true, Relaxed);
-    let name = ServerName::try_from(host).map_err(io::Error::other)?;
-    let connector = connector(authority.as_deref()).map_err(io::Error::other)?;
-    let secured = connector.connect(name, socket).await;
-    let secured = secured.map_err(|cause| io::Error::other(format!("TLS failed: {cause}")))?;
-    Ok(TokioIo::new(Either::Right(secured)))
-}
-
-fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
-    let trusted = match authority {
-        Some(file) => CertificateDer::pem_file_iter(file)
-            .and_then(Iterator::collect)
-            .map_err(|cause| anyhow::anyhow!("could not read {}: {cause}", file.display()))?,
-        None => rustls_native_certs::load_native_certs().certs,
-    };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(trusted);
-    let mut config = ClientConfig::builder_with_provider(crypto_for_clients())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![ALPN.into()];
-    Ok(Arc::new(config).into())
-||||||| base
-) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
-    let socket = TcpStream::connect((&*host, port)).await?;
-    socket.set_nodelay(true)?;
-    if !uses_tls.load(Relaxed) && is_local(socket.peer_addr()?.ip()) {
-        return Ok(TokioIo::new(Either::Left(socket)));
-    }
-    uses_tls.store(true, Relaxed);
-    let name = ServerName::try_from(host).map_err(io::Error::other)?;
-    let connector = connector(authority.as_deref()).map_err(io::Error::other)?;
-    let secured = connector.connect(name, socket).await;
-    let secured = secured.map_err(|cause| io::Error::other(format!("TLS failed: {cause}")))?;
-    Ok(TokioIo::new(Either::Right(secured)))
-}
-
-fn connector(authority: Option<&Path>) -> Result<TlsConnector> {
-    let trusted = match authority {
-        Some(file) => CertificateDer::pem_file_iter(file)
-            .and_then(Iterator::collect)
-            .map_err(|cause| anyhow::anyhow!("could not read {}: {cause}", file.display()))?,
-        None => rustls_native_certs::load_native_certs().certs,
-    };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(trusted);
-    let mut config = ClientConfig::builder_with_provider(crypto_for_clients())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![ALPN.into()];
-    Ok(Arc::new(config).into())
-=======
-) -> io::Result<TokioIo<Dialled>> {
     let socket = dial(&host, port, uses_tls.load(Relaxed), authority.as_deref(), ALPN).await?;
     uses_tls.fetch_or(matches!(socket, Either::Right(_)), Relaxed);
-    Ok(TokioIo::new(socket))
->>>>>>> growth
+    let count = move |bytes: &[u8]| _ = bytes_heard.fetch_add(bytes.len() as u64, Relaxed);
+    Ok(TokioIo::new(InspectReader::new(socket, count)))
 }

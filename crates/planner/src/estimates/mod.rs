@@ -19,16 +19,8 @@ use pivotwell_protocol::{
 };
 
 use crate::effort::Effort;
-<<<<<<< main
-use crate::plan::ScanId;
-use crate::query::{Column, Expr, Filing, RoundOrder, Table};
-||||||| base
-use crate::plan::ScanId;
-use crate::query::{Column, Expr, Filing, Table};
-=======
 use crate::plan::{Join, ScanId};
-use crate::query::{Column, Expr, Filing, Table};
->>>>>>> growth
+use crate::query::{Column, Expr, Filing, RoundOrder, Table};
 
 /// A catalog whose row count is off by more than this is not believed about distinct values either.
 const DOUBT_FACTOR: f64 = 2.0;

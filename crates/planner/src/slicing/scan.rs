@@ -4,7 +4,7 @@ use pivotwell_protocol::{Bytes, FAR_TASKS_A_SLOT, Layout};
 use pivotwell_snapshot::Positions;
 
 use super::cutter::Together;
-use super::{CutLimits, Cutter, Portion, Sizing, Slicer};
+use super::{CutLimits, Cutter, Portion, Sizing, Slicer, divide};
 use crate::pipeline::Cut;
 use crate::plan::Scan;
 use crate::query::Filing;
@@ -41,6 +41,9 @@ impl Slicer<'_> {
         }
         let extent = candidates.extent();
         let count = self.count_for_scan(&candidates, extent);
+        if self.pipeline.cut == Cut::Rows {
+            return (self.cut_in_order(scan, candidates.positions(), count), None);
+        }
         if let Some(portions) = self.cut_into_stripes(scan, extent, count) {
             return (portions, None);
         }
@@ -66,14 +69,30 @@ impl Slicer<'_> {
         );
         let mut portions = cutter.cut_at_least_one(SLICES_TO_EXTRAPOLATE);
         let cutter = (!cutter.is_done()).then_some(cutter);
-        let is_awaited = match is_result {
-            true => self.estimates.filing.is_none() && self.fragment.own_keys_field().is_none(),
-            false => self.costs.adaptive && !self.estimates.is_counted(scan.table),
-        };
-        if is_awaited && (portions.len() > 1 || cutter.is_some()) {
+        if self.is_awaited(scan) && (portions.len() > 1 || cutter.is_some()) {
             hasten_first_rows(&mut portions, &scan.rows);
         }
         (portions, cutter)
+    }
+
+    /// All slices of a series at once, each of which follows the one before.
+    fn cut_in_order(&self, scan: &Scan, read: &Positions, count: usize) -> Vec<Portion> {
+        let count = (count.min(self.at_most) as u64).min(read.len()).max(1);
+        let parts = read.split(divide(0..read.len(), count).map(|part| part.end - part.start));
+        let mut portions: Vec<_> = parts.map(Portion::of_positions).collect();
+        skipping::deal(&mut portions, &scan.rows.positions().without(read));
+        if portions.len() > 1 && self.is_awaited(scan) {
+            hasten_first_rows(&mut portions, &scan.rows);
+        }
+        portions
+    }
+
+    /// Whether a client or the planner waits for the first rows of `scan`.
+    fn is_awaited(&self, scan: &Scan) -> bool {
+        match self.fragment.sink.layout == Layout::Result {
+            true => self.estimates.filing.is_none() && self.fragment.own_keys_field().is_none(),
+            false => self.costs.adaptive && !self.estimates.is_counted(scan.table),
+        }
     }
 
     fn together(&self) -> Together {
@@ -118,7 +137,7 @@ impl Slicer<'_> {
         }
         // A slice that becomes a file holds only one row group at a time.
         let largest = LARGEST_SCAN_SLICE.0 as f64 * self.file_growth();
-        count.max((extent.decoded_size.0 as f64 / largest) as usize).max(1)
+        count.max((extent.decoded_size.0 as f64 / largest) as usize).max(self.fewest_pages(rows)).max(1)
     }
 }
 

@@ -17,7 +17,7 @@ use futures::stream::{self, BoxStream};
 use pivotwell_exchange::Frame;
 use pivotwell_protocol::{QueryId, Route, Waypoint};
 
-use super::client::{Client, Hop, OnSilence, Trouble};
+use super::client::{Client, Hop, Trouble};
 use super::detours::Way;
 use super::shared::{End, Follower};
 use super::{QueryTraffic, Wanted};
@@ -190,38 +190,7 @@ impl Call {
         let (hop, arrived) = match &mut self.hop {
             Some(open) => open,
             None => {
-<<<<<<< main
-                let hop = match &self.via {
-                    None => {
-                        let on_silence = match self.traffic {
-                            Some(_) => OnSilence::DetourOrWait,
-                            None => OnSilence::Detour,
-                        };
-                        Hop::open(&self.client, &self.holder, self.ticket.clone(), on_silence)
-                            .await?
-                    }
-                    Some(via) => {
-                        self.traffic.iter().for_each(|traffic| traffic.note_detour());
-                        let (to, ticket) = (self.holder.clone(), self.ticket.clone());
-                        let ticket = Wanted::Forward { to, ticket }.encode();
-                        Hop::open(&self.client, via, ticket, OnSilence::Fail).await?
-                    }
-                };
-||||||| base
-                let hop = match &self.via {
-                    None => {
-                        Hop::open(&self.client, &self.holder, self.ticket.clone(), true).await?
-                    }
-                    Some(via) => {
-                        self.traffic.iter().for_each(|traffic| traffic.note_detour());
-                        let (to, ticket) = (self.holder.clone(), self.ticket.clone());
-                        let ticket = Wanted::Forward { to, ticket }.encode();
-                        Hop::open(&self.client, via, ticket, false).await?
-                    }
-                };
-=======
                 let hop = self.open_hop().await?;
->>>>>>> growth
                 self.hop.insert((hop, Prefix::default()))
             }
         };

@@ -54,16 +54,7 @@ pub struct Client {
     pub(super) links: Arc<Mutex<Links>>,
     /// The bytes that it has fetched for other nodes.
     pub(super) forwarded: Arc<AtomicU64>,
-<<<<<<< main
-    /// The holders that readers have found to lag, with when they last said so.
-    slow_sources: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
-    /// The silent holders that a coordinator expects back, with when it last said so.
-||||||| base
-    /// The holders that readers have found to lag, with when they last said so.
-    slow_sources: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
-=======
     /// The late holders whose outputs are waited for, and until when.
->>>>>>> growth
     awaited: Arc<Mutex<HashMap<String, Instant>>>,
     pub traffic: Arc<Traffic>,
     pub(super) shared: Option<Arc<SharedReplies>>,
@@ -75,21 +66,6 @@ impl Client {
         let (connections, links, forwarded, awaited): (Arc<Connections>, _, _, _) =
             Default::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
-<<<<<<< main
-        let (most_connections, (awaited, traffic)) = (usize::MAX, Default::default());
-        Self {
-            sockets,
-            connections,
-            most_connections,
-            links,
-            forwarded,
-            slow_sources,
-            awaited,
-            traffic,
-||||||| base
-        let (most_connections, traffic) = (usize::MAX, Arc::default());
-        Self { sockets, connections, most_connections, links, forwarded, slow_sources, traffic }
-=======
         let (most_connections, traffic) = (usize::MAX, Arc::default());
         Self {
             sockets,
@@ -100,7 +76,6 @@ impl Client {
             awaited,
             traffic,
             shared: None,
->>>>>>> growth
         }
     }
 
@@ -130,17 +105,6 @@ impl Client {
         self.awaited.lock().get(holder).is_some_and(|until| Instant::now() < *until)
     }
 
-    /// For one more patience, no read of outputs gives `holder` up for its silence.
-    pub fn await_holder(&self, holder: String) {
-        let mut awaited = self.awaited.lock();
-        awaited.retain(|_, said_at| said_at.elapsed() < socket::patience());
-        awaited.insert(holder, Instant::now());
-    }
-
-    fn awaited_at(&self, holder: &str) -> Option<Instant> {
-        self.awaited.lock().get(holder).copied()
-    }
-
     pub fn forwarded_bytes(&self) -> u64 {
         self.forwarded.load(Ordering::Relaxed)
     }
@@ -163,9 +127,8 @@ impl Client {
                 tokio::time::sleep(INTERVAL / 2).await;
             }
         };
-        let answer = async {
-            Hop::open(self, peer, Wanted::Ping.encode(), OnSilence::Fail).await?.end().await
-        };
+        let answer =
+            async { Hop::open(self, peer, Wanted::Ping.encode(), false).await?.end().await };
         tokio::select! {
             answer = answer => answer,
             () = heard => Ok(()),
@@ -173,10 +136,7 @@ impl Client {
     }
 
     pub(super) async fn ping_through(&self, via: &str, peer: &str) -> Result<(), Trouble> {
-        Hop::open(self, via, Wanted::Reach(peer.to_owned()).encode(), OnSilence::Fail)
-            .await?
-            .end()
-            .await
+        Hop::open(self, via, Wanted::Reach(peer.to_owned()).encode(), false).await?.end().await
     }
 
     pub(super) fn connected(&self) -> Vec<String> {
@@ -265,8 +225,7 @@ impl Remote for Client {
             let client = client.clone();
             async move {
                 if !client.is_doubted(&holder)
-                    && let Ok(hop) =
-                        Hop::open(&client, &holder, Wanted::Ping.encode(), OnSilence::Detour).await
+                    && let Ok(hop) = Hop::open(&client, &holder, Wanted::Ping.encode(), true).await
                 {
                     drop(hop.end().await);
                 }
@@ -288,23 +247,8 @@ struct Watch {
     connection: Connection,
     /// After so much silence, it is given up for any detour that has been found.
     detour_after: Option<Duration>,
-<<<<<<< main
-    on_silence: OnSilence,
-}
-
-/// What a hop does about a peer that says nothing.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum OnSilence {
-    Fail,
-    /// It casts doubt on the link first, and takes any detour.
-    Detour,
-    /// The same, and it does not fail while the peer is awaited. An output has no other holder to turn to.
-    DetourOrWait,
-||||||| base
-=======
     /// The peer only passes a shared reply on, so another can be asked at little cost.
     is_ancestor: bool,
->>>>>>> growth
 }
 
 #[derive(Debug, derive_more::Display)]
@@ -326,11 +270,12 @@ pub(super) enum Trouble {
 }
 
 impl Hop {
+    /// If it `may_detour`, silence casts doubt on the link.
     pub async fn open(
         client: &Client,
         peer: &str,
         ticket: Bytes,
-        on_silence: OnSilence,
+        may_detour: bool,
     ) -> Result<Self, Trouble> {
         Self::watched(client, peer, ticket, may_detour.then_some(DOUBT_AFTER), false).await
     }
@@ -353,25 +298,12 @@ impl Hop {
         let connection = client.connection(peer).map_err(Trouble::Broken)?;
         let mut flight = FlightServiceClient::new(connection.clone())
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
-<<<<<<< main
-        let detour_after = (on_silence != OnSilence::Fail).then_some(DOUBT_AFTER);
-        let watch = Watch {
-            client: client.clone(),
-            peer: peer.into(),
-            connection,
-            detour_after,
-            on_silence,
-||||||| base
-        let detour_after = may_detour.then_some(DOUBT_AFTER);
-        let watch = Watch { client: client.clone(), peer: peer.into(), connection, detour_after };
-=======
         let watch = Watch {
             client: client.clone(),
             peer: peer.into(),
             connection,
             detour_after,
             is_ancestor,
->>>>>>> growth
         };
         let messages = watch.wait(flight.do_get(Ticket::new(ticket))).await?.into_inner();
         Ok(Self { watch, messages })
@@ -398,24 +330,11 @@ impl Watch {
     /// Waits for `answer` for as long as the peer is heard from. Intervals without a byte are
     /// counted, not timed, so that a pause of this process is not blamed on the peer.
     async fn wait<T>(&self, answer: impl Future<Output = Result<T, Status>>) -> Result<T, Trouble> {
-<<<<<<< main
-        let Self { client, peer, connection, detour_after, on_silence } = self;
-||||||| base
-        let Self { client, peer, connection, detour_after } = self;
-=======
         let Self { client, peer, connection, detour_after, is_ancestor } = self;
->>>>>>> growth
         let mut answer = std::pin::pin!(answer);
         let arrivals = || connection.arrivals.load(Ordering::Relaxed);
-<<<<<<< main
-        let (mut silence, mut excused, mut since) =
-            (Duration::ZERO, Duration::ZERO, Instant::now());
-||||||| base
-        let (mut silence, mut since) = (Duration::ZERO, Instant::now());
-=======
         let (mut silence, mut since) = (Duration::ZERO, Instant::now());
         let mut waited = Duration::ZERO;
->>>>>>> growth
         let trouble = loop {
             let before = arrivals();
             let interval = {
@@ -429,7 +348,7 @@ impl Watch {
                 }
                 Ok(Err(status)) => break Trouble::Broken(reason_for(&status)),
                 Err(_) if arrivals() != before => {
-                    (silence, excused, since) = (Duration::ZERO, Duration::ZERO, Instant::now())
+                    (silence, since) = (Duration::ZERO, Instant::now())
                 }
                 Err(_) => silence += INTERVAL,
             }
@@ -446,12 +365,7 @@ impl Watch {
             {
                 return Err(Trouble::Overtaken(via));
             }
-            let said_at =
-                client.awaited_at(peer).filter(|_| *on_silence == OnSilence::DetourOrWait);
-            if let Some(said_at) = said_at.filter(|&it| it > since) {
-                (excused, since) = (silence, said_at);
-            }
-            if silence >= excused + socket::patience() {
+            if silence >= socket::patience() {
                 break Trouble::Silent(since);
             }
         };

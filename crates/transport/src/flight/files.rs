@@ -73,11 +73,6 @@ pub(super) fn frames(
     replies.enumerate().map(seal).map_err(refusal)
 }
 
-<<<<<<< main
-pub(super) fn no_answer(reason: impl ToString) -> Error {
-||||||| base
-fn no_answer(reason: impl ToString) -> Error {
-=======
 /// Counts `frames` as one read that this worker has served or passed on.
 pub(super) fn count_served(
     frames: impl Stream<Item = Result<Frame, Status>>,
@@ -104,8 +99,7 @@ impl Wanted<'_> {
     }
 }
 
-fn no_answer(reason: impl ToString) -> Error {
->>>>>>> growth
+pub(super) fn no_answer(reason: impl ToString) -> Error {
     Error::new(SqlState::CONNECTION_FAILURE, reason.to_string())
 }
 

@@ -15,14 +15,8 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tonic::Status;
 
-<<<<<<< main
-use super::client::{Client, Hop, OnSilence, Trouble};
-||||||| base
-use super::client::{Client, Hop, Trouble};
-=======
 use super::OfferedManifests;
 use super::client::{Client, Hop, Trouble};
->>>>>>> growth
 use crate::socket;
 
 /// What the holder may send ahead, and what waits to be sent on.
@@ -83,8 +77,7 @@ impl Forwarder {
             let place = timeout(wait, places.acquire_owned()).await;
             let place = place.map_err(|_| Trouble::Busy.pass_on())?;
             let memory = store.map(|store| store.charge("a detour", REPLY_BYTES));
-            let hop =
-                Hop::open(&client, &to, ticket, OnSilence::Fail).await.map_err(Trouble::pass_on)?;
+            let hop = Hop::open(&client, &to, ticket, false).await.map_err(Trouble::pass_on)?;
             let state = (hop, client, (place, memory));
             Ok(stream::try_unfold(state, async |(mut hop, client, held)| {
                 let frame = hop.next_frame().await.map_err(Trouble::pass_on)?;

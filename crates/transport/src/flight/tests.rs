@@ -260,7 +260,7 @@ async fn n14_a_read_waits_for_a_silent_holder_only_while_it_is_told_to() {
         pair.link.send_replace(Link::Paused);
         let reminding = async {
             for _ in 0..30 {
-                pair.client.await_holder(pair.manifest.holders[0].clone());
+                pair.client.await_holders(pair.manifest.holders.clone());
                 tokio::time::sleep(socket::patience() / 20).await;
             }
             pair.link.send_replace(link_afterwards);

@@ -28,14 +28,7 @@ pub(super) fn evaluate(
     partition: SpilledPartition,
     output: SchemaRef,
 ) -> Result<Batches> {
-<<<<<<< main
     let columns = calls.iter().map(|call| column(call, partition.for_calls())).try_collect()?;
-||||||| base
-    let columns = calls.iter().map(|call| column(call, &spilled_rows)).try_collect()?;
-    Ok(beside(spilled_rows.read(), columns, output))
-=======
-    let columns = calls.iter().map(|call| column(call, &partition.for_calls)).try_collect()?;
->>>>>>> growth
     Ok(beside(partition.whole.read(), columns, output))
 }
 

@@ -81,7 +81,6 @@ impl SpilledRows {
     }
 }
 
-<<<<<<< main
 /// A window's partition on disk.
 ///
 /// Each edge of each call's frame has a reader, which holds a batch that nothing reserves. With a few dozen
@@ -132,50 +131,6 @@ impl SpilledPartition {
 
     pub fn for_calls(&self) -> &SpilledRows {
         self.narrow.as_ref().unwrap_or(&self.whole)
-||||||| base
-=======
-/// A window's partition on disk, twice.
-///
-/// Each edge of each call's frame has a reader, which holds a batch that nothing reserves. With a few dozen
-/// calls, the wide columns that only pass through would fill a small worker.
-pub(super) struct SpilledPartition {
-    pub whole: SpilledRows,
-    /// The columns that no call reads have the type NULL here.
-    pub for_calls: SpilledRows,
-}
-
-impl SpilledPartition {
-    pub fn new(
-        schema: SchemaRef,
-        is_read: impl Fn(usize) -> bool,
-        context: &Arc<TaskContext>,
-    ) -> Self {
-        let fields =
-            schema.fields().iter().enumerate().map(|(column, field)| match is_read(column) {
-                true => field.clone(),
-                false => Arc::new(Field::new(field.name(), DataType::Null, true)),
-            });
-        let for_calls =
-            SpilledRows::new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), context);
-        Self { whole: SpilledRows::new(schema, context), for_calls }
-    }
-
-    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        let (schema, rows) = (self.for_calls.schema().clone(), batch.num_rows());
-        let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
-            if field.data_type().is_null() {
-                new_null_array(&DataType::Null, rows)
-            } else {
-                array.clone()
-            }
-        });
-        self.for_calls.push(batch_of(schema.clone(), columns.collect(), rows)?)?;
-        self.whole.push(batch)
-    }
-
-    pub fn finish(self) -> Result<Self> {
-        Ok(Self { whole: self.whole.finish()?, for_calls: self.for_calls.finish()? })
->>>>>>> growth
     }
 }
 
