@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use pivotwell_listener::postgres::{ALPN, CANCEL, Opening, invalid_startup};
 use pivotwell_listener::{Caller, ListenerConfig, Listeners, Peer};
 use pivotwell_protocol::Result;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -98,14 +98,19 @@ pub fn run(
 
 impl Gateway {
     async fn greet(self: Arc<Self>, Caller { socket, ip, stranger }: Caller) {
-        let Some((socket, opening)) = self.listeners.opening(socket, &stranger, &[ALPN]).await
+        let Some((mut socket, opening)) = self.listeners.opening(socket, &stranger, &[ALPN]).await
         else {
             return;
         };
         let startup = match opening {
             Ok(Opening::Request { code: CANCEL, body }) if body.len() == 8 => {
+                let answering = async {
+                    self.cancel(&body).await;
+                    // Over TLS, libpq takes any other end for a failure.
+                    socket.shutdown().await
+                };
                 tokio::select! {
-                    () = self.cancel(&body) => return,
+                    _ = answering => return,
                     _ = stranger.turned_away() => return,
                 }
             }

@@ -15,12 +15,8 @@ pub mod contract;
 mod cork;
 mod flight_session;
 mod incoming;
-<<<<<<< main
-mod jdbc_times;
-||||||| base
-=======
 mod ingest;
->>>>>>> growth
+mod jdbc_times;
 mod metadata;
 mod options;
 mod outgoing;

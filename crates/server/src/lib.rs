@@ -110,12 +110,8 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
         catalog.clone(),
         id,
         config.limits,
-<<<<<<< main
-        config.file_list_memory,
-||||||| base
-=======
         config.catalog_wait,
->>>>>>> growth
+        config.file_list_memory,
         config.dir.join("spool"),
         tables.tails(),
         workers,

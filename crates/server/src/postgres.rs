@@ -106,13 +106,9 @@ async fn read_messages(
     account: &Account,
     messages: mpsc::Sender<Received>,
 ) -> Error {
-    use PgWireFrontendMessage::{CopyData, CopyDone, CopyFail, Terminate};
     loop {
         match inbox.receive(account).await {
-            None | Some(Ok((Terminate(_), ..))) => return client_gone(),
-            // A client may send its rows before it hears that its `COPY` was refused. It expects no
-            // answer to them.
-            Some(Ok((CopyData(_) | CopyDone(_) | CopyFail(_), ..))) => {}
+            None | Some(Ok((PgWireFrontendMessage::Terminate(_), ..))) => return client_gone(),
             Some(Err(violation)) => return violation,
             Some(Ok(message)) => {
                 let _ = messages.send(message).await;

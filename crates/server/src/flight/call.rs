@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::client::Restrictions;
 use super::contract::malformed;
 use super::flight_session::Turn;
+use super::ingest::Ingestion;
 use super::jdbc_times::refuse_times;
 use super::pages::{client_schema, paginate};
 use super::results::roundings_of;
@@ -59,8 +60,10 @@ impl Call {
         parameters: Vec<Parameter>,
     ) -> Result<Ran> {
         let began_in_block = self.begin(session);
+        let mut has_committed = false;
         let running = async {
             let outcome = self.run_text(session, sql, parameters, true).await?;
+            has_committed = self.note_effects(session);
             let numeric = session.arrow_numeric();
             let Outcome::Rows(mut answer) = outcome else { return Ok((outcome, numeric)) };
             if self.restrictions.misreads_times
@@ -82,8 +85,9 @@ impl Call {
             Ok((Outcome::Rows(answer), numeric))
         };
         let outcome = running.await;
+        let outcome = outcome.map_err(|it| if has_committed { it.after_effect() } else { it });
         let outcome = self.end(session, began_in_block, outcome).await;
-        let has_committed = self.note_effects(session);
+        has_committed |= self.note_effects(session);
         let (outcome, numeric) = outcome?;
         if matches!(outcome, Outcome::Done(_)) {
             session.end_statement();
@@ -105,6 +109,9 @@ impl Call {
             if runs.is_empty() && parameters_of(&session.parse_with_marks(sql).await?) == 0 {
                 runs.push(Vec::new());
             }
+            if runs.len() > 1 && self.run_as_batch(session, sql, &runs).await? {
+                return Ok(Some(runs.len() as i64));
+            }
             let (mut touched, count) = (Some(0), runs.len());
             for (number, parameters) in (1..).zip(runs) {
                 if number > 1 {
@@ -121,6 +128,46 @@ impl Call {
         let touched = self.end(session, began_in_block, touched).await;
         self.note_effects(session);
         touched
+    }
+
+    /// Returns how many rows it stored.
+    pub async fn ingest(&self, session: &mut Turn, ingestion: Ingestion) -> Result<u64> {
+        let began_in_block = self.begin(session);
+        let running = async {
+            let mut statements = session.parse(&ingestion.sql).await?;
+            self.restrictions.check_writes(session, &statements)?;
+            let copy = statements.pop().ok_or_else(|| Error::internal("nothing is ingested"))?;
+            for definition in &statements {
+                session.execute(definition, Vec::new(), false).await?;
+            }
+            let upload = session.begin_upload(&copy).await?;
+            let rows = session.upload(&upload, ingestion.parts, true).await?;
+            note_write_in_block(session).await;
+            Ok(rows)
+        };
+        let rows = running.await.map_err(Error::unlocated);
+        let rows = self.end(session, began_in_block, rows).await;
+        self.note_effects(session);
+        rows
+    }
+
+    /// Returns false, and runs nothing, unless `sql` is an `INSERT` whose `runs` can be one write.
+    async fn run_as_batch(
+        &self,
+        session: &mut Turn,
+        sql: &str,
+        runs: &[Vec<Parameter>],
+    ) -> Result<bool> {
+        let statements = session.parse_with_marks(sql).await?;
+        let [insert] = &statements[..] else { return Ok(false) };
+        if !insert.can_be_batched() || runs.iter().any(|it| it.len() != insert.parameter_count()) {
+            return Ok(false);
+        }
+        self.restrictions.check_writes(session, &statements)?;
+        self.restrictions.check_zone(session)?;
+        session.execute_batch(insert, runs).await.map_err(|it| it.error)?;
+        note_write_in_block(session).await;
+        Ok(true)
     }
 
     /// Says whether a block is open.
@@ -221,6 +268,13 @@ impl Call {
             }
         }
         Ok(outcome)
+    }
+}
+
+/// A driver that goes on in its block has heard how its earlier ones ended, or has gone on without.
+async fn note_write_in_block(session: &Turn) {
+    if session.drivers_block().is_some() {
+        session.flight_session.record.note_outcome_known().await;
     }
 }
 

@@ -14,27 +14,13 @@ use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedMutexGuard;
 
 use super::Server;
-<<<<<<< main
 use super::call::{Call, Ran};
 use super::client::Client;
 use super::contract::{Progress, ResultId};
+use super::ingest::Ingestion;
 use super::pass::{Carried, Record, Reply};
 use super::results::{Delivery, Start};
 use super::transactions::{Ids, Scope, ended};
-use pivotwell_coordinator::listener::Seat;
-||||||| base
-use super::client::Restrictions;
-use super::contract::{Progress, ResultId, malformed};
-use super::pass::{Carried, Record};
-use super::results::Delivery;
-use pivotwell_coordinator::listener::Seat;
-=======
-use super::client::Restrictions;
-use super::contract::{Progress, ResultId, malformed};
-use super::ingest::Ingestion;
-use super::pass::{Carried, Record};
-use super::results::Delivery;
->>>>>>> growth
 use pivotwell_coordinator::session::{
     Account, Activity, ArrowNumeric, Aside, Interrupt, LatestQuery, Parameter, Session,
     lost_transaction,
@@ -304,90 +290,18 @@ impl FlightSession {
         runs: Vec<Vec<Parameter>>,
         call: Call,
     ) -> Result<Option<i64>> {
-<<<<<<< main
         let scope = call.scope;
         let work = |mut session: Turn| async move { call.update(&mut session, &sql, runs).await };
         let (touched, interrupt) = self.as_statement(scope, work).await?;
-||||||| base
-        let work = |mut session: Turn| async move {
-            let call = Call::begin(&mut session, restrictions);
-            let running = async {
-                // Where there is nothing to bind, drivers send a batch without rows.
-                if runs.is_empty() && parameters_of(&session.parse_with_marks(&sql).await?) == 0 {
-                    runs.push(Vec::new());
-                }
-                let (mut touched, count) = (Some(0), runs.len());
-                for (number, parameters) in (1..).zip(runs) {
-                    if number > 1 {
-                        next_statement(&session).await?;
-                    }
-                    let outcome =
-                        call.run_text(&mut session, &sql, parameters, number == count).await?;
-                    let tag = finish(outcome).await?;
-                    let rows = tag.rsplit(' ').next().and_then(|count| count.parse::<i64>().ok());
-                    touched = touched.zip(rows).map(|(before, rows)| before + rows);
-                }
-                Ok(touched)
-            };
-            let touched = running.await;
-            call.end(&mut session, touched).await
-        };
-        let (touched, interrupt) = self.as_statement(work).await?;
-=======
-        let work = |mut session: Turn| async move {
-            let call = Call::begin(&mut session, restrictions);
-            let running = async {
-                // Where there is nothing to bind, drivers send a batch without rows.
-                if runs.is_empty() && parameters_of(&session.parse_with_marks(&sql).await?) == 0 {
-                    runs.push(Vec::new());
-                }
-                if runs.len() > 1 && call.run_as_batch(&mut session, &sql, &runs).await? {
-                    return Ok(Some(runs.len() as i64));
-                }
-                let (mut touched, count) = (Some(0), runs.len());
-                for (number, parameters) in (1..).zip(runs) {
-                    if number > 1 {
-                        next_statement(&session).await?;
-                    }
-                    let outcome =
-                        call.run_text(&mut session, &sql, parameters, number == count).await?;
-                    let tag = finish(outcome).await?;
-                    let rows = tag.rsplit(' ').next().and_then(|count| count.parse::<i64>().ok());
-                    touched = touched.zip(rows).map(|(before, rows)| before + rows);
-                }
-                Ok(touched)
-            };
-            let touched = running.await;
-            call.end(&mut session, touched).await
-        };
-        let (touched, interrupt) = self.as_statement(work).await?;
->>>>>>> growth
         interrupt.end();
         Ok(touched)
     }
 
     /// Returns how many rows it stored.
-    pub async fn ingest(
-        self: &Arc<Self>,
-        Ingestion { sql, parts }: Ingestion,
-        restrictions: Restrictions,
-    ) -> Result<u64> {
-        let work = |mut session: Turn| async move {
-            let call = Call::begin(&mut session, restrictions);
-            let running = async {
-                let mut statements = session.parse(&sql).await?;
-                let copy =
-                    statements.pop().ok_or_else(|| Error::internal("nothing is ingested"))?;
-                for definition in &statements {
-                    session.execute(definition, Vec::new(), false).await?;
-                }
-                let upload = session.begin_upload(&copy).await?;
-                session.upload(&upload, parts, true).await
-            };
-            let rows = running.await.map_err(Error::unlocated);
-            call.end(&mut session, rows).await
-        };
-        let (rows, interrupt) = self.as_statement(work).await?;
+    pub async fn ingest(self: &Arc<Self>, ingestion: Ingestion, call: Call) -> Result<u64> {
+        let scope = call.scope;
+        let work = |mut session: Turn| async move { call.ingest(&mut session, ingestion).await };
+        let (rows, interrupt) = self.as_statement(scope, work).await?;
         interrupt.end();
         Ok(rows)
     }
@@ -446,198 +360,3 @@ impl Drop for FlightSession {
         self.server.engine.metrics.connections.dec();
     }
 }
-<<<<<<< main
-||||||| base
-
-/// The statements of one call.
-struct Call {
-    restrictions: Restrictions,
-    began_in_block: bool,
-}
-
-impl Call {
-    fn begin(session: &mut Session, restrictions: Restrictions) -> Self {
-        session.restrict_to_one_call(restrictions.is_stateless);
-        Self { restrictions, began_in_block: session.in_transaction() }
-    }
-
-    /// Outside a block, a call is one transaction.
-    async fn end<T>(self, session: &mut Session, outcome: Result<T>) -> Result<T> {
-        if self.restrictions.is_stateless && !self.began_in_block && session.in_transaction() {
-            session.abandon_transaction().await;
-            return outcome.and(Err(needs_session_token("leaving a transaction open")));
-        }
-        match &outcome {
-            Ok(_) => session.conclude().await?,
-            Err(_) => session.fail().await,
-        }
-        outcome
-    }
-
-    /// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
-    async fn run_text(
-        &self,
-        session: &mut Session,
-        sql: &str,
-        parameters: Vec<Parameter>,
-        is_last: bool,
-    ) -> Result<Outcome> {
-        let mut outcome = Outcome::Done(Done::default());
-        let statements = session.parse_with_marks(sql).await?;
-        self.restrictions.check_writes(session, &statements)?;
-        let wanted = parameters_of(&statements);
-        if parameters.len() != wanted {
-            let given = parameters.len();
-            return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
-        }
-        for (number, statement) in (1..).zip(&statements) {
-            if number > 1 {
-                session.interrupt().guard(finish(outcome)).await?;
-                next_statement(session).await?;
-            }
-            let is_last = is_last && number == statements.len();
-            let loses_changes =
-                statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
-            outcome = session.execute(statement, parameters.clone(), is_last).await?;
-            // Flight SQL has no tag by which to say so.
-            if loses_changes {
-                let message = "the transaction had failed, and was rolled back";
-                return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
-            }
-        }
-        Ok(outcome)
-    }
-}
-
-fn parameters_of(statements: &[Statement]) -> usize {
-    statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0)
-}
-
-/// Each has the timeout that those before it have left.
-async fn next_statement(session: &Session) -> Result<()> {
-    session.interrupt().guard(async { Ok(()) }).await?;
-    session.end_statement();
-    session.begin_statement();
-    Ok(())
-}
-
-/// Reads past the rows, if there are any, and returns the tag.
-async fn finish(outcome: Outcome) -> Result<String> {
-    match outcome {
-        Outcome::Done(done) => Ok(done.tag),
-        Outcome::Rows(mut answer) => {
-            let mut rows = 0;
-            while let Some(batch) = answer.next(u64::MAX).await? {
-                rows += batch.num_rows() as u64;
-                tokio::task::consume_budget().await;
-            }
-            Ok(answer.tag(rows))
-        }
-    }
-}
-=======
-
-/// The statements of one call.
-struct Call {
-    restrictions: Restrictions,
-    began_in_block: bool,
-}
-
-impl Call {
-    fn begin(session: &mut Session, restrictions: Restrictions) -> Self {
-        session.restrict_to_one_call(restrictions.is_stateless);
-        Self { restrictions, began_in_block: session.in_transaction() }
-    }
-
-    /// Outside a block, a call is one transaction.
-    async fn end<T>(self, session: &mut Session, outcome: Result<T>) -> Result<T> {
-        if self.restrictions.is_stateless && !self.began_in_block && session.in_transaction() {
-            session.abandon_transaction().await;
-            return outcome.and(Err(needs_session_token("leaving a transaction open")));
-        }
-        match &outcome {
-            Ok(_) => session.conclude().await?,
-            Err(_) => session.fail().await,
-        }
-        outcome
-    }
-
-    /// Returns false, and runs nothing, unless `sql` is an `INSERT` whose `runs` can be one write.
-    async fn run_as_batch(
-        &self,
-        session: &mut Session,
-        sql: &str,
-        runs: &[Vec<Parameter>],
-    ) -> Result<bool> {
-        let statements = session.parse_with_marks(sql).await?;
-        let [insert] = &statements[..] else { return Ok(false) };
-        if !insert.can_be_batched() || runs.iter().any(|it| it.len() != insert.parameter_count()) {
-            return Ok(false);
-        }
-        self.restrictions.check_writes(session, &statements)?;
-        session.execute_batch(insert, runs).await.map(|()| true).map_err(|it| it.error)
-    }
-
-    /// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
-    async fn run_text(
-        &self,
-        session: &mut Session,
-        sql: &str,
-        parameters: Vec<Parameter>,
-        is_last: bool,
-    ) -> Result<Outcome> {
-        let mut outcome = Outcome::Done(Done::default());
-        let statements = session.parse_with_marks(sql).await?;
-        self.restrictions.check_writes(session, &statements)?;
-        self.restrictions.check_parameters(session, &parameters)?;
-        let wanted = parameters_of(&statements);
-        if parameters.len() != wanted {
-            let given = parameters.len();
-            return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
-        }
-        for (number, statement) in (1..).zip(&statements) {
-            if number > 1 {
-                session.interrupt().guard(finish(outcome)).await?;
-                next_statement(session).await?;
-            }
-            let is_last = is_last && number == statements.len();
-            let loses_changes =
-                statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
-            outcome = session.execute(statement, parameters.clone(), is_last).await?;
-            // Flight SQL has no tag by which to say so.
-            if loses_changes {
-                let message = "the transaction had failed, and was rolled back";
-                return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
-            }
-        }
-        Ok(outcome)
-    }
-}
-
-fn parameters_of(statements: &[Statement]) -> usize {
-    statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0)
-}
-
-/// Each has the timeout that those before it have left.
-async fn next_statement(session: &Session) -> Result<()> {
-    session.interrupt().guard(async { Ok(()) }).await?;
-    session.end_statement();
-    session.begin_statement();
-    Ok(())
-}
-
-/// Reads past the rows, if there are any, and returns the tag.
-async fn finish(outcome: Outcome) -> Result<String> {
-    match outcome {
-        Outcome::Done(done) => Ok(done.tag),
-        Outcome::Rows(mut answer) => {
-            let mut rows = 0;
-            while let Some(batch) = answer.next(u64::MAX).await? {
-                rows += batch.num_rows() as u64;
-                tokio::task::consume_budget().await;
-            }
-            Ok(answer.tag(rows))
-        }
-    }
-}
->>>>>>> growth

@@ -24,29 +24,15 @@ use super::call::{Call, Notes, Ran, after_earlier_effects};
 use super::client::Client;
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
-<<<<<<< main
-use super::jdbc_times::JvmZone;
-||||||| base
-=======
 use super::incoming::Allowance;
 use super::ingest::Ingestion;
->>>>>>> growth
+use super::jdbc_times::JvmZone;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
-<<<<<<< main
 use super::results::{Confirmations, Delivery, Start};
 use super::stand_ins::OwnType;
 use super::transactions::Scope;
 use super::{READS_AT_ONCE, Server, metadata, outgoing, parameters};
-use pivotwell_coordinator::listener::{Peer, is_local};
-||||||| base
-use super::results::{Confirmations, Delivery};
-use super::{Server, metadata, parameters};
-use pivotwell_coordinator::listener::{Peer, is_local};
-=======
-use super::results::{Confirmations, Delivery};
-use super::{Server, metadata, parameters};
->>>>>>> growth
 use pivotwell_coordinator::session::{LatestQuery, Outcome, Parameter};
 use pivotwell_listener::{Peer, is_local};
 
@@ -56,7 +42,7 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 pub struct Service {
     pub peer: Peer,
     pub client: Client,
-<<<<<<< main
+    pub allowance: Arc<Allowance>,
     /// Only Arrow's JDBC driver has one.
     pub jvm_zone: Option<JvmZone>,
     /// A driver whose URL names no zone is on UTC.
@@ -64,14 +50,6 @@ pub struct Service {
     pub notes: Arc<Notes>,
     /// Its connection's.
     pub reads: Arc<Semaphore>,
-||||||| base
-    /// Set if the call may change the session, and its client may miss the pass of the reply.
-    pub must_record: Arc<AtomicBool>,
-=======
-    pub allowance: Arc<Allowance>,
-    /// Set if the call may change the session, and its client may miss the pass of the reply.
-    pub must_record: Arc<AtomicBool>,
->>>>>>> growth
     /// The address that the client called.
     pub reached_as: String,
     pub server: Server,
@@ -90,14 +68,8 @@ enum Started {
 /// What a `DoPut` has brought.
 enum Put {
     Bound(Prepared),
-<<<<<<< main
+    Ingestion(Ingestion, Call),
     Update(String, Vec<Vec<Parameter>>, Call),
-||||||| base
-    Update(String, Vec<Vec<Parameter>>, Restrictions),
-=======
-    Ingestion(Ingestion),
-    Update(String, Vec<Vec<Parameter>>, Restrictions),
->>>>>>> growth
 }
 
 impl Service {
@@ -392,39 +364,38 @@ impl Service {
                 let prepared_statement_handle = Some(query.handle());
                 DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
             }
-<<<<<<< main
-            Put::Update(sql, runs, call) => {
-                let touched = self.flight_session.update(sql, runs, call).await?;
-                let FlightSession { record, may_be_in_block, .. } = &*self.flight_session;
-                if !self.flight_session.in_transaction() && !may_be_in_block.load(Relaxed) {
-                    record.note_autocommit(self.client).await;
-                }
-||||||| base
-            Put::Update(sql, runs, restrictions) => {
-                let touched = self.flight_session.update(sql, runs, restrictions).await?;
-=======
-            Put::Ingestion(ingestion) => {
-                let rows =
-                    self.flight_session.ingest(ingestion, self.client.restrictions(true)).await?;
+            Put::Ingestion(ingestion, call) => {
+                let rows = self.flight_session.ingest(ingestion, call).await?;
+                self.note_write().await;
                 DoPutUpdateResult { record_count: rows as i64 }.encode_to_vec()
             }
-            Put::Update(sql, runs, restrictions) => {
-                let touched = self.flight_session.update(sql, runs, restrictions).await?;
->>>>>>> growth
+            Put::Update(sql, runs, call) => {
+                let touched = self.flight_session.update(sql, runs, call).await?;
+                self.note_write().await;
                 DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
             }
         })
     }
 
+    /// One that has committed by itself shows that its driver is in autocommit.
+    async fn note_write(&self) {
+        let FlightSession { record, may_be_in_block, .. } = &*self.flight_session;
+        if !self.flight_session.in_transaction() && !may_be_in_block.load(Relaxed) {
+            record.note_autocommit(self.client).await;
+        }
+    }
+
     async fn receive(&self, mut incoming: Streaming<FlightData>) -> Result<Put> {
         let mut first = next(&mut incoming).await?.unwrap_or_default();
         let command = command(descriptor_of(&mut first)?.cmd)?;
-        if let Command::CommandStatementIngest(command) = &command {
-            self.flight_session.check_transaction(command.transaction_id.as_deref())?;
+        if let Command::CommandStatementIngest(ingest) = &command {
             let rest = incoming.map_err(|it| malformed(it.message()));
             let messages = stream::iter([Ok(first)]).chain(rest).boxed();
             let limits = (self.allowance.clone(), self.flight_session.account.meter.clone());
-            return Ingestion::begin(command, messages, limits).await.map(Put::Ingestion);
+            let ingestion = Ingestion::begin(ingest, messages, limits).await?;
+            let transaction = ingest.transaction_id.clone();
+            let prepared = Prepared { transaction, ..Prepared::new(&ingestion.sql) };
+            return Ok(Put::Ingestion(ingestion, self.call_to_run(&command, &prepared).await?));
         }
         let (mut bytes, mut values) = (first.encoded_len(), vec![first]);
         // That command has no values, and Arrow's Java client ends its stream only after the reply.
@@ -529,7 +500,11 @@ impl FlightService for Service {
 }
 
 fn is_unprepared(command: &Command) -> bool {
-    matches!(command, Command::CommandStatementQuery(_) | Command::CommandStatementUpdate(_))
+    use Command::{CommandStatementIngest, CommandStatementQuery, CommandStatementUpdate};
+    matches!(
+        command,
+        CommandStatementQuery(_) | CommandStatementUpdate(_) | CommandStatementIngest(_)
+    )
 }
 
 /// Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.

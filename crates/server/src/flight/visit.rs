@@ -33,14 +33,8 @@ use super::jdbc_times::JvmZone;
 use super::outgoing::{Permitted, permit};
 use super::pass::{Carried, Record, Reply};
 use super::service::Service;
-<<<<<<< main
 use super::transactions;
 use super::{CALLS_AT_ONCE, READS_AT_ONCE, Server};
-use pivotwell_coordinator::listener::Peer;
-||||||| base
-use pivotwell_coordinator::listener::Peer;
-=======
->>>>>>> growth
 use pivotwell_coordinator::logins::Login;
 use pivotwell_coordinator::session::is_variable;
 use pivotwell_listener::Peer;
@@ -101,15 +95,9 @@ impl Visit {
         let shown = shown_in(request.headers());
         let client = Client::new(request.headers(), shown.as_ref());
         let service = Service {
-<<<<<<< main
             notes: notes.clone(),
             reads: self.reads.clone(),
-||||||| base
-            must_record: must_record.clone(),
-=======
-            must_record: must_record.clone(),
             allowance: allowance.clone(),
->>>>>>> growth
             client,
             jvm_zone: client.is_jdbc().then(|| JvmZone::of(request.headers())).flatten(),
             names_a_zone: request.headers().contains_key("timezone"),
@@ -126,19 +114,11 @@ impl Visit {
             flight_session.record.note_shown(shown.as_ref());
         }
         let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
-<<<<<<< main
         let Ok(mut response) =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await;
         for permit in notes.read.get().into_iter().chain([&place]) {
             response = response.map(|body| Body::new(Permitted(body, permit.clone())));
         }
-||||||| base
-        let mut response =
-            service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
-=======
-        let mut response =
-            service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
->>>>>>> growth
         client.probe(response.headers_mut());
         // A message that is too long is refused before the service sees it.
         if Status::from_header_map(response.headers())

@@ -72,22 +72,10 @@ pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
 }
 
 /// What the top of every page of the console shows.
-<<<<<<< main
 pub async fn overview(
     State(site): State<Site>,
     UnprovenVisitor(identity): UnprovenVisitor,
 ) -> Reply<Json<Value>> {
-    let counting =
-        site.blocking(|site| Ok((count_workers(site), site.engine.storage.lost_workers())));
-    let ([active, silent], lost) = counting.await?;
-||||||| base
-pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> Reply<Json<Value>> {
-    let counting = site.blocking(|site| {
-        Ok([WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it)))
-    });
-    let [active, silent] = counting.await?;
-=======
-pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> Reply<Json<Value>> {
     let counting = site.blocking(|site| {
         let mut in_trouble = std::collections::BTreeMap::<_, usize>::new();
         for worker in site.engine.storage.workers() {
@@ -95,12 +83,11 @@ pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> R
                 *in_trouble.entry(worker.state.to_string()).or_default() += 1;
             }
         }
-        Ok((workers_in(site, WorkerState::Active), in_trouble))
+        Ok((count_workers(site), site.engine.storage.lost_workers(), in_trouble))
     });
-    let (active, in_trouble) = counting.await?;
+    let ([active, silent], lost, in_trouble) = counting.await?;
     // The id alone is not enough: a catalog restored from a backup gives out ids again.
     let account = identity.account.map(|id| format!("{id} {}", identity.name));
->>>>>>> growth
     Ok(Json(json!({
         "account": account.unwrap_or_default(),
         "user": identity.name,
@@ -108,18 +95,12 @@ pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> R
         "open": identity.account.is_none(),
         "version": VERSION,
         "workers_active": active,
-<<<<<<< main
         "workers_silent": silent,
         "workers_lost": lost,
-||||||| base
-        "workers_silent": silent,
-=======
         "workers_in_trouble": in_trouble,
->>>>>>> growth
     })))
 }
 
-<<<<<<< main
 /// Those that take work, whatever their disks' state, and those that cannot be reached.
 fn count_workers(site: &Site) -> [usize; 2] {
     use WorkerState::{Active, Ahead, CutOff, DiskFailed, Retired, Retiring, Silent};
@@ -128,14 +109,4 @@ fn count_workers(site: &Site) -> [usize; 2] {
     workers.retain(|it| storage.has_heard_of(it.disk));
     [&[Active, Ahead, DiskFailed, Retiring, Retired][..], &[Silent, CutOff]]
         .map(|states| workers.iter().filter(|it| states.contains(&it.state)).count())
-||||||| base
-fn workers_in(site: &Site, state: WorkerState) -> usize {
-    let (workers, storage) = (site.engine.driver.workers(), &site.engine.storage);
-    workers.iter().filter(|it| it.state == state && storage.has_heard_of(it.disk)).count()
-=======
-fn workers_in(site: &Site, state: WorkerState) -> usize {
-    let storage = &site.engine.storage;
-    let workers = storage.look_at_workers();
-    workers.iter().filter(|it| it.state == state && storage.has_heard_of(it.disk)).count()
->>>>>>> growth
 }

@@ -15,17 +15,9 @@ use super::batch::Batch;
 use super::extended::{Portal, Prepared};
 use super::gateway::{Link, Resumed};
 use super::types::{Format, row_description};
-<<<<<<< main
 use super::wire::{Outbox, Received, client_gone, error_response, violation};
-use pivotwell_coordinator::session::{Outcome, Session};
-||||||| base
-use super::wire::{Outbox, Received, error_response, violation};
-use pivotwell_coordinator::session::{Outcome, Session};
-=======
-use super::wire::{Outbox, Received, error_response, violation};
 use pivotwell_coordinator::peers::draining;
 use pivotwell_coordinator::session::{Done, Outcome, Session};
->>>>>>> growth
 
 /// How long an `Execute` waits to see whether a `Sync` follows. Drivers send both at once.
 const FOR_THE_NEXT_MESSAGE: Duration = Duration::from_millis(250);
@@ -61,29 +53,20 @@ pub struct Connection {
     /// The values of the session's variables, as the client was last told them.
     reported: HashMap<&'static str, String>,
     /// After an error, the extended protocol ignores all messages up to the next `Sync`.
-<<<<<<< main
-    skipping: bool,
+    pub(super) skipping: bool,
     /// A message has failed because the connection is ending.
     is_cut_short: bool,
-||||||| base
-    skipping: bool,
-=======
-    pub(super) skipping: bool,
+    /// A write has committed, and its `RETURNING` rows are being sent.
+    pub(super) sends_committed_rows: bool,
     /// Set if the client is behind a gateway.
     pub(super) link: Option<Link>,
     /// Otherwise its session has moved here from another coordinator.
     pub(super) is_new: bool,
->>>>>>> growth
 }
 
 impl Connection {
     pub fn new(session: Session, outbox: Outbox) -> Self {
         let (prepared, portals, reported) = Default::default();
-<<<<<<< main
-        Self { session, outbox, prepared, portals, reported, skipping: false, is_cut_short: false }
-||||||| base
-        Self { session, outbox, prepared, portals, reported, skipping: false }
-=======
         Self {
             session,
             incoming: Incoming { messages: mpsc::channel(1).1, ahead: None },
@@ -93,10 +76,11 @@ impl Connection {
             portals,
             reported,
             skipping: false,
+            is_cut_short: false,
+            sends_committed_rows: false,
             link: None,
             is_new: true,
         }
->>>>>>> growth
     }
 
     pub async fn serve(mut self, messages: mpsc::Receiver<Received>) {
@@ -130,49 +114,31 @@ impl Connection {
                 matches!(self.incoming.ahead, Some((PgWireFrontendMessage::Sync(_), ..))),
             )
             .await;
-<<<<<<< main
+            self.end_message().await;
             // The error was not sent, so any later answer would be taken for this message's.
             if self.is_cut_short {
                 break;
             }
-            if self.outbox.is_full() {
-                let _ = self.outbox.flush().await;
-||||||| base
-            if self.outbox.is_full() {
-                let _ = self.outbox.flush().await;
-=======
-            self.end_message().await;
             if self.outbox.is_full() && self.batch.is_none() {
                 let _ = terminated.run_until_cancelled(self.outbox.flush()).await;
->>>>>>> growth
             }
         }
         self.abandon_batch();
         self.close_portals().await;
         self.session.close().await;
-        // Some drivers read on after their goodbye, and an error then ends their program.
-        if let Some(mut reason) =
-            self.session.interrupt().closed().filter(|it| *it != client_gone())
-        {
+        if let Some(mut reason) = self.session.interrupt().closed() {
+            // Some drivers read on after their goodbye, and an error then ends their program.
+            let is_gone = reason == client_gone();
             // The client will take this for the outcome of all that it sent since it was last ready.
             if self.session.take_effects() {
                 reason.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
                 reason =
                     reason.with_detail("A statement that was sent before may have taken effect.");
             }
-<<<<<<< main
-            self.outbox.push(error_response("FATAL", &reason));
-||||||| base
-            self.outbox.push(error_response("FATAL", &reason));
-            let _ = self.outbox.flush().await;
-=======
-            // A client that has said goodbye would raise this as an error of its idle connection.
-            if reason != super::wire::client_gone() {
+            if !is_gone {
                 self.outbox.push(error_response("FATAL", &reason));
             }
             self.take_leave(reason);
-            let _ = self.outbox.flush().await;
->>>>>>> growth
         }
         let _ = self.outbox.close().await;
     }
@@ -185,7 +151,8 @@ impl Connection {
             self.report(&error).await;
         }
         let handled = match message {
-            // The client has yet to notice that its `COPY` has failed.
+            // A client may send its rows before it hears that its `COPY` has failed. It expects no
+            // answer to them.
             CopyData(_) | CopyDone(_) | CopyFail(_) => return,
             Sync(_) => return self.ready().await,
             // An error is due as soon as the client asks, even among the ignored messages.
@@ -228,7 +195,12 @@ impl Connection {
         self.session.fail().await;
         self.is_cut_short = self.session.interrupt().closed().is_some();
         if !self.is_cut_short {
-            self.outbox.push(error_response("ERROR", error));
+            let error = if self.sends_committed_rows {
+                error.clone().after_effect()
+            } else {
+                error.clone()
+            };
+            self.outbox.push(error_response("ERROR", &error));
             self.deliver().await;
         }
     }
@@ -238,7 +210,7 @@ impl Connection {
         if let Err(error) = self.conclude(None).await {
             self.report(&error).await;
         }
-        self.skipping = false;
+        (self.skipping, self.sends_committed_rows) = (false, false);
         self.session.end_statement();
         let status = if self.session.has_failed() {
             TransactionStatus::Error

@@ -208,14 +208,14 @@ impl Connection {
             return described;
         }
         let mut portal = self.take_portal(&name)?;
-<<<<<<< main
         if let PortalState::Bound(fetch, _) = &portal.state
             && fetch.has_rows()
             && fetch.cursor().is_some()
         {
             let described = self.describe_fetch(fetch, &portal.format_codes).await;
-||||||| base
-=======
+            self.put_portal(name, portal);
+            return described;
+        }
         // A write runs only at `Execute`, when it is known whether it commits alone and so may run again.
         if let PortalState::Bound(statement, parameters) = &portal.state
             && statement.has_rows()
@@ -225,7 +225,6 @@ impl Connection {
         {
             portal.promise.iter().try_for_each(|promise| promise.keep(&columns, true))?;
             let described = self.describe_rows(&columns, &portal.format_codes);
->>>>>>> growth
             self.put_portal(name, portal);
             return described;
         }
@@ -372,6 +371,20 @@ impl Connection {
 
     /// Runs a statement in the session, to which a portal is a cursor.
     pub(super) async fn run(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+        is_last: bool,
+    ) -> Result<Outcome> {
+        let outcome = self.run_or_resume(statement, parameters, is_last).await?;
+        self.sends_committed_rows = matches!(outcome, Outcome::Rows(_))
+            && statement.is_transactional_write()
+            && is_last
+            && !self.session.in_transaction();
+        Ok(outcome)
+    }
+
+    async fn run_or_resume(
         &mut self,
         statement: &Statement,
         parameters: Vec<Parameter>,

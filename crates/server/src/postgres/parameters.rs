@@ -25,7 +25,7 @@ pub async fn decode_all(
     let size: usize = given.iter().flat_map(|it| &it.2).map(Bytes::len).sum();
     let (meter, new_charge) = (session.meter().clone(), session.charge_parameters());
     let decode_all = move || {
-        let room = Room(RefCell::new(Ok(new_charge())));
+        let room = Room(RefCell::new(Ok(Some(new_charge()))));
         let each = given.iter().map(|(of, format, it)| decode(of, *format, it.as_deref(), &room));
         each.collect()
     };
@@ -36,8 +36,8 @@ pub async fn decode_all(
     Ok(decoded?.0)
 }
 
-/// The charge for one message's values, or why it could not grow.
-struct Room(RefCell<Result<GrowingCharge>>);
+/// The charge for one message's values, if they need one, or why it could not grow.
+struct Room(RefCell<Result<Option<GrowingCharge>>>);
 
 impl Room {
     /// The items of a list have been admitted before it.
@@ -51,7 +51,8 @@ impl Room {
 
     fn take(&self, bytes: usize) -> Option<()> {
         let mut charge = self.0.borrow_mut();
-        charge.as_mut().ok()?.grow(bytes).map_err(|refusal| *charge = Err(refusal)).ok()
+        let grown = charge.as_mut().ok()?.as_mut().map_or(Ok(()), |it| it.grow(bytes));
+        grown.map_err(|refusal| *charge = Err(refusal)).ok()
     }
 }
 
@@ -98,13 +99,12 @@ fn from_text(postgres: &Type, text: &str, room: &Room) -> Option<Value> {
     }
 }
 
-<<<<<<< main
+/// For a field of `COPY`. Its caller meters all that a part of the rows takes.
+pub fn from_binary_field(postgres: &Type, bytes: &[u8]) -> Option<Value> {
+    from_binary(postgres, bytes, &Room(RefCell::new(Ok(None))))
+}
+
 fn from_binary(postgres: &Type, mut bytes: &[u8], room: &Room) -> Option<Value> {
-||||||| base
-fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
-=======
-pub fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
->>>>>>> growth
     if let Some(element) = array_element(postgres) {
         return list_from_binary(&element, bytes, room);
     }

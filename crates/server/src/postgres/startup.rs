@@ -24,7 +24,7 @@ use super::connection::Connection;
 use super::gateway;
 use super::login::log_in;
 use super::relay::{self, PASSED_ON};
-use super::wire::{Inbox, Outbox, error_response};
+use super::wire::{Inbox, Outbox, client_gone, error_response};
 use crate::flight;
 
 const LINGER: Duration = Duration::from_millis(200);
@@ -43,70 +43,6 @@ pub struct Client {
 /// `None` if the client was refused, has gone, or came only with a request.
 pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
     let (Caller { socket, ip, stranger }, listeners) = (caller, &engine.listeners);
-<<<<<<< main
-    let mut socket = Either::Left(socket);
-    let startup = loop {
-        match (stranger.in_time(opening(&mut socket, listeners)).await, socket) {
-            (Ok(Opening::Tls), Either::Left(plain)) => {
-                let securing = async { Ok(listeners.secure(plain, &[ALPN, flight::ALPN]).await) };
-                socket = stranger.in_time(securing).await.ok()?.ok()?;
-            }
-            (Ok(Opening::Tls | Opening::Http2), socket) => {
-                return Some(Arrival::Flight(Peer::new(ip, &socket), socket, stranger));
-            }
-            (Ok(Opening::Cancel { pid, secret, is_passed_on }), mut socket) => {
-                let answering = async {
-                    match (engine.sessions.cancel(pid, secret), is_passed_on) {
-                        (false, false) => relay::pass_on(engine, pid, secret).await,
-                        (true, true) => drop(socket.write_u8(relay::RECEIPT).await),
-                        _ => {}
-                    }
-                    // Over TLS, libpq takes any other end for a failure.
-                    socket.shutdown().await.map_err(|_| client_gone())
-                };
-                let _ = stranger.in_time(answering).await;
-                return None;
-            }
-            (Ok(Opening::Startup { minor_version, parameters }), same) => {
-                socket = same;
-                break Ok((minor_version, parameters));
-            }
-            (Err(error), same) => {
-                socket = same;
-                break Err(error);
-            }
-||||||| base
-    let mut socket = Either::Left(socket);
-    let startup = loop {
-        match (stranger.in_time(opening(&mut socket, listeners)).await, socket) {
-            (Ok(Opening::Tls), Either::Left(plain)) => {
-                let securing = async { Ok(listeners.secure(plain, &[ALPN, flight::ALPN]).await) };
-                socket = stranger.in_time(securing).await.ok()?.ok()?;
-            }
-            (Ok(Opening::Tls | Opening::Http2), socket) => {
-                return Some(Arrival::Flight(Peer::new(ip, &socket), socket, stranger));
-            }
-            (Ok(Opening::Cancel { pid, secret, is_passed_on }), mut socket) => {
-                let answering = async {
-                    match (engine.sessions.cancel(pid, secret), is_passed_on) {
-                        (false, false) => relay::pass_on(engine, pid, secret).await,
-                        (true, true) => drop(socket.write_u8(relay::RECEIPT).await),
-                        _ => {}
-                    }
-                    Ok(())
-                };
-                let _ = stranger.in_time(answering).await;
-                return None;
-            }
-            (Ok(Opening::Startup { minor_version, parameters }), same) => {
-                socket = same;
-                break Ok((minor_version, parameters));
-            }
-            (Err(error), same) => {
-                socket = same;
-                break Err(error);
-            }
-=======
     let (mut socket, opening) = listeners.opening(socket, &stranger, &[ALPN, flight::ALPN]).await?;
     let (mut peer, mut certificate) = (Peer::new(ip, &socket), listeners.certificate_hash());
     let is_gateway = matches!(opening, Ok(Opening::Request { code: HELLO, .. }));
@@ -120,11 +56,11 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
                     (true, PASSED_ON) => drop(socket.write_u8(relay::RECEIPT).await),
                     _ => {}
                 }
-                Ok(())
+                // Over TLS, libpq takes any other end for a failure.
+                socket.shutdown().await.map_err(|_| client_gone())
             };
             let _ = stranger.in_time(answering).await;
             return None;
->>>>>>> growth
         }
         Ok(Opening::Request { code: PROBE, .. }) => {
             let _ = stranger.in_time(gateway::answer_probe(engine, socket)).await;
@@ -165,44 +101,9 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
         Ok((seat, Session::new(engine.clone(), identity, settings)?, token, resume))
     };
     let admitted: Result<_> = admitting.await;
-<<<<<<< main
-    match admitted {
-        Ok((_seat, mut session)) => {
-            session.copies_out = true;
-            let activity = session.activity();
-            outbox.push(Authentication::Ok);
-            outbox.push(BackendKeyData::new(activity.pid, SecretKey::I32(activity.secret)));
-            let inbox = Inbox::new(reader);
-            Some(Arrival::Postgres(Box::new(Client { session, inbox, outbox, _seat })))
-        }
-        Err(error) => {
-            tracing::debug!(peer = %ip, sqlstate = error.state.as_str(), "refused a client");
-            outbox.push(error_response("FATAL", &error));
-            let _ = stranger.in_time(outbox.close()).await;
-            // Closing with bytes unread would reset the connection, and the client lose the error.
-            let mut nowhere = tokio::io::sink();
-            let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut reader, &mut nowhere)).await;
-            None
-||||||| base
-    match admitted {
-        Ok((_seat, session)) => {
-            let activity = session.activity();
-            outbox.push(Authentication::Ok);
-            outbox.push(BackendKeyData::new(activity.pid, SecretKey::I32(activity.secret)));
-            let inbox = Inbox::new(reader);
-            Some(Arrival::Postgres(Box::new(Client { session, inbox, outbox, _seat })))
-        }
-        Err(error) => {
-            tracing::debug!(peer = %ip, sqlstate = error.state.as_str(), "refused a client");
-            outbox.push(error_response("FATAL", &error));
-            let _ = stranger.in_time(outbox.close()).await;
-            // Closing with bytes unread would reset the connection, and the client lose the error.
-            let mut nowhere = tokio::io::sink();
-            let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut reader, &mut nowhere)).await;
-            None
-=======
     let error = match admitted {
-        Ok((_seat, session, token, resume)) => {
+        Ok((_seat, mut session, token, resume)) => {
+            (session.copies_out, session.tries_others) = (true, is_gateway);
             if !resumes {
                 let activity = session.activity();
                 outbox.push(Authentication::Ok);
@@ -224,7 +125,6 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
                     error
                 }
             }
->>>>>>> growth
         }
         Err(error) => error,
     };

@@ -131,34 +131,6 @@ fn check_strings(kind: u8, body: &[u8]) -> Result<()> {
     body.split(|byte| *byte == 0).take(count).try_for_each(check_text)
 }
 
-<<<<<<< main
-pub fn violation(message: impl Into<String>) -> Error {
-    Error::new(SqlState::PROTOCOL_VIOLATION, message)
-||||||| base
-/// Nothing is read in place of bytes that are no text.
-pub fn check_text(bytes: &[u8]) -> Result<()> {
-    let unreadable = str::from_utf8(bytes).err().map(|error| bytes[error.valid_up_to()]);
-    unreadable.or(bytes.contains(&0).then_some(0)).map_or(Ok(()), |byte| {
-        let message = format!("invalid byte sequence for encoding \"UTF8\": {byte:#04x}");
-        Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
-    })
-}
-
-pub fn violation(message: impl Into<String>) -> Error {
-    Error::new(SqlState::PROTOCOL_VIOLATION, message)
-}
-
-=======
-/// Nothing is read in place of bytes that are no text.
-pub fn check_text(bytes: &[u8]) -> Result<()> {
-    let unreadable = str::from_utf8(bytes).err().map(|error| bytes[error.valid_up_to()]);
-    unreadable.or(bytes.contains(&0).then_some(0)).map_or(Ok(()), |byte| {
-        let message = format!("invalid byte sequence for encoding \"UTF8\": {byte:#04x}");
-        Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
-    })
->>>>>>> growth
-}
-
 /// Whole messages that wait to be sent.
 pub struct Outbox {
     socket: WriteHalf<Socket>,

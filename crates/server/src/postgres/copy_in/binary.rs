@@ -13,7 +13,7 @@ use pivotwell_formats::csv::LONGEST_RECORD_BYTES;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::postgres::copy::BINARY_HEADER;
-use crate::postgres::parameters::from_binary;
+use crate::postgres::parameters::from_binary_field;
 
 /// So many threads convert the rows of one client.
 const CONVERSIONS_AT_ONCE: usize = 4;
@@ -49,7 +49,9 @@ impl BinaryRows {
             row += 1;
             for (own, column) in types.iter().zip(1..) {
                 let value = match usize::try_from(bytes.get_i32()) {
-                    Ok(length) => bytes.split_off(..length).and_then(|it| from_binary(own, it)),
+                    Ok(length) => {
+                        bytes.split_off(..length).and_then(|it| from_binary_field(own, it))
+                    }
                     Err(_) => Some(Value::Null),
                 };
                 text.push_value(&value.ok_or_else(|| {

@@ -35,6 +35,7 @@ enum SavedPortalState {
     Bound(Arc<str>, Vec<Parameter>),
     Open(Box<SavedAnswer>),
     Done(String),
+    Spent,
 }
 
 impl SavedPortal {
@@ -70,6 +71,7 @@ impl Portal {
             }
             PortalState::Open(answer) => SavedPortalState::Open(answer.save().await.into()),
             PortalState::Done(tag) => SavedPortalState::Done(tag.clone()),
+            PortalState::Spent => SavedPortalState::Spent,
         };
         let told = self.promise.as_ref().map(|it| it.0.lock().0.clone());
         SavedPortal {
@@ -123,6 +125,7 @@ impl Connection {
                 Arc::default(),
             ),
             SavedPortalState::Done(tag) => (PortalState::Done(tag), Arc::default()),
+            SavedPortalState::Spent => (PortalState::Spent, Arc::default()),
         };
         let _charge = counts(&name, 0).then(|| self.session.charge_moved_cursor()).transpose()?;
         self.portals.insert(
