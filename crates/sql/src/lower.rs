@@ -15,12 +15,8 @@ mod definitions;
 mod join;
 mod listings;
 mod order;
-<<<<<<< main
 mod repeatable;
-||||||| base
-=======
 mod row_positions;
->>>>>>> growth
 mod scan;
 mod sharing;
 mod snapshot;
@@ -47,17 +43,9 @@ use datafusion::logical_expr::{
 };
 use itertools::{Itertools, izip};
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
-<<<<<<< main
 use pivotwell_dialect::{TableKeys, defer_errors, is_round_number, to_error};
-use pivotwell_planner::query::{Audit, Filing, Query, Relation};
-||||||| base
-use pivotwell_dialect::{defer_errors, is_round_number, to_error};
-use pivotwell_planner::query::{Filing, Query, Relation};
-=======
-use pivotwell_dialect::{defer_errors, is_round_number, to_error};
 use pivotwell_executor::compile::changes::ChangeColumns;
-use pivotwell_planner::query::{Filing, Query, Relation, TableSnapshot};
->>>>>>> growth
+use pivotwell_planner::query::{Audit, Filing, Query, Relation, TableSnapshot};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use pivotwell_visit::TreeNode;
 
@@ -102,21 +90,11 @@ impl Lowered {
         mut self,
         target: Target,
         schema: SchemaRef,
-<<<<<<< main
-        refuses_nul: bool,
-||||||| base
-=======
         changes: Option<ChangeColumns>,
->>>>>>> growth
+        refuses_nul: bool,
     ) -> pivotwell_protocol::Result<Self> {
-<<<<<<< main
-        let result = self.program.write_to(target, schema, refuses_nul);
-||||||| base
-        let result = self.program.write_to(target, schema);
-=======
         let is_stored = matches!(target, Target::Table(_));
-        let result = self.program.write_to(target, schema, changes);
->>>>>>> growth
+        let result = self.program.write_to(target, schema, changes, refuses_nul);
         let schema = result.map_err(to_error)?;
         self.query.filing.get_or_insert(if is_stored {
             Filing::Stored

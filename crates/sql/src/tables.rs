@@ -32,7 +32,6 @@ mod options;
 mod pinned;
 mod refusals;
 pub mod remote;
-pub mod runs;
 mod schema;
 mod search;
 mod stored;
@@ -67,17 +66,9 @@ pub use export::{Outlet, Staging};
 pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
-<<<<<<< main
-use namespace::{Namespace, Schemas};
-pub use options::{Options, extension};
-||||||| base
-use namespace::{Namespace, Schemas};
-pub use options::Options;
-=======
 pub use load::ForcedColumns;
 pub use modification::{Modification, Modifying, Verb};
-pub use options::Options;
->>>>>>> growth
+pub use options::{Options, extension};
 pub use pinned::PinnedTable;
 pub(crate) use refusals::Refusals;
 use search::Search;

@@ -194,15 +194,9 @@ impl Definitions {
             columns,
             selectivity: 1.0,
             confines: None,
-<<<<<<< main
-            volatile: effects::is_volatile(expr, &schema),
-||||||| base
-            volatile: effects::is_volatile(expr),
-=======
             is_searchable: false,
             keeps_first_match: pivotwell_dialect::first_match_order(expr).is_some(),
-            volatile: effects::is_volatile(expr),
->>>>>>> growth
+            volatile: effects::is_volatile(expr, &schema),
             fallible: effects::is_fallible(expr, &schema)
                 || self.hides_rows && effects::can_ever_fail(expr, &schema)
                 || self.is_fenced && !is_leakproof(expr, &schema),

@@ -16,16 +16,8 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
 use itertools::Itertools;
 use pivotwell_formats::scan::Rules;
-<<<<<<< main
-use pivotwell_planner::query::{self, ListedFile, Relation};
-use pivotwell_protocol::{Bytes, Rows, SortKey, TableId};
-||||||| base
-use pivotwell_planner::query::{self, ListedFile, Relation};
-use pivotwell_protocol::{Bytes, Rows, TableId};
-=======
 use pivotwell_planner::query::{self, Relation, TableSnapshot};
-use pivotwell_protocol::{Bytes, ColumnId, ROW_POSITION, Rows, TableId};
->>>>>>> growth
+use pivotwell_protocol::{Bytes, ColumnId, ROW_POSITION, Rows, SortKey, TableId};
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::zones;
 use pivotwell_visit::TreeNode;
@@ -143,14 +135,10 @@ impl Lowering {
             selectivity *= self.definitions.exprs[filter.index()].selectivity;
             filters.insert(0, filter);
         }
-<<<<<<< main
-        self.audit(scan, pinned, &fields)?;
-||||||| base
-=======
         // Late columns would need a second field of positions, and a scan has at most one.
         self.scans
             .extend(fields.first().filter(|_| !reads_positions).map(|field| (table, field.1)));
->>>>>>> growth
+        self.audit(scan, pinned, &fields)?;
         Ok(Node {
             relation: Relation::Scan { table, fields, filters, selectivity },
             columns: projected.iter().map(|position| ids[position]).collect(),
@@ -253,32 +241,15 @@ impl Lowering {
             self.definitions.catalog_rows.tables.push((batch.clone(), columns.clone()));
         }
         let size = Bytes((rows as f64 * row_width) as u64);
-<<<<<<< main
-        let file = ListedFile {
-            file: Arc::default(),
-            row_groups: vec![(Rows(rows), size)],
-            zones: Arc::default(),
-        };
+        let files = TableSnapshot::of_computed(Rows(rows), size);
         let sorted_by = match (&table, &columns[..]) {
             (Table::Series { step, .. }, &[column]) => {
                 Some(SortKey { column, descending: *step < 0, nulls_first: false })
             }
             _ => None,
         };
-        let (name, files) = (name.to_owned(), vec![file]);
+        let name = name.to_owned();
         let listing = query::Table { name, catalog_rows: Rows(rows), files, sorted_by };
-||||||| base
-        let file = ListedFile {
-            file: Arc::default(),
-            row_groups: vec![(Rows(rows), size)],
-            zones: Arc::default(),
-        };
-        let listing =
-            query::Table { name: name.to_owned(), catalog_rows: Rows(rows), files: vec![file] };
-=======
-        let files = TableSnapshot::of_computed(Rows(rows), size);
-        let listing = query::Table { name: name.to_owned(), catalog_rows: Rows(rows), files };
->>>>>>> growth
         let table = self.definitions.table(table, listing)?;
         let fields = columns.iter().copied().enumerate().collect();
         let relation = Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 };

@@ -51,36 +51,13 @@ impl Lowering {
             }
             let order = call.params.order_by.clone();
 
-<<<<<<< main
             let is_alike = |(own, by): &(Window, _)| own.partition == partition && *by == order;
             let at = windows.iter().position(is_alike).unwrap_or(windows.len());
             if at == windows.len() {
-                windows.push((Window { partition, calls: Vec::new(), top_n: None }, order));
-||||||| base
-            let (call, read) = self.definitions.expr(&Expr::WindowFunction(call))?;
-            let field =
-                self.definitions.program.window(call, ColumnId::default(), &read)?.field()?;
-            let output = self.definitions.result_of(call, field.data_type())?;
-            columns.push(output);
-            match windows.iter_mut().find(|(own, by)| own.partition == partition && *by == order) {
-                Some((window, _)) => window.calls.push((output, call)),
-                None => {
-                    let calls = vec![(output, call)];
-                    windows.push((Window { partition, calls, top_n: None }, order))
-                }
-=======
-            let (call, read) = self.definitions.expr(&Expr::WindowFunction(call))?;
-            let field =
-                self.definitions.program.window(call, ColumnId::default(), &read)?.field()?;
-            let output = self.definitions.result_of(call, field.data_type())?;
-            columns.push(output);
-            match windows.iter_mut().find(|(own, by)| own.partition == partition && *by == order) {
-                Some((window, _)) => window.calls.push((output, call)),
-                None => {
-                    let calls = vec![(output, call)];
-                    windows.push((Window { partition, calls, top_n: None, division: None }, order))
-                }
->>>>>>> growth
+                windows.push((
+                    Window { partition, calls: Vec::new(), top_n: None, division: None },
+                    order,
+                ));
             }
             columns.push(self.window_call(&mut windows[at].0, &Expr::WindowFunction(call))?);
         }
@@ -92,24 +69,16 @@ impl Lowering {
         let mut relation = input.with(keys.computed);
         for (mut window, order) in windows {
             let by_round = self.round_order(&mut window, &order, ahead)?;
+            // A window that goes round by round never has its whole input to divide.
+            if by_round.is_none() {
+                window.division =
+                    division::of(&window, &order, &self.definitions.program).map(Box::new);
+            }
             if ties_may_be_equal {
                 self.note_equal_ties(&window, &order, &read);
             }
             relation = Relation::Window { input: Box::new(relation), window, by_round };
         }
-<<<<<<< main
-||||||| base
-        let relation = windows.into_iter().fold(input.with(keys.computed), |input, (window, _)| {
-            Relation::Window { input: Box::new(input), window }
-        });
-=======
-        let relation =
-            windows.into_iter().fold(input.with(keys.computed), |input, (mut window, order)| {
-                window.division =
-                    division::of(&window, &order, &self.definitions.program).map(Box::new);
-                Relation::Window { input: Box::new(input), window }
-            });
->>>>>>> growth
         Ok(Node { relation, columns })
     }
 

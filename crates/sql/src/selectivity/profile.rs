@@ -103,21 +103,7 @@ impl Profile {
 
     pub fn for_planner(&self, name: String) -> Column {
         let Self { width, distinct, limit: distinct_limit, null_share, .. } = *self;
-<<<<<<< main
         Column { name, width, distinct, distinct_limit, null_share, ..Column::default() }
-||||||| base
-        Column { name, width, distinct, distinct_limit, null_share, zone: None }
-=======
-        Column {
-            name,
-            width,
-            distinct,
-            distinct_limit,
-            null_share,
-            zone: None,
-            row_positions: None,
-        }
->>>>>>> growth
     }
 
     /// Of a function of these values alone, which has no more distinct values than they.

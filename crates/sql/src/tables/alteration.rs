@@ -16,6 +16,7 @@ use pivotwell_catalog::{
 use pivotwell_dialect::{folded, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::constraints::Keys;
 use super::creation::query;
 
 pub struct Alteration {
@@ -43,8 +44,10 @@ struct AlteredColumn {
 struct AlteredKey {
     columns: Vec<String>,
     is_primary: bool,
-    /// Set if it was given one, which its index in the directory has.
+    /// Set if it was given one.
     name: Option<String>,
+    /// Whether an index in the directory holds that name, rather than the table's layout.
+    has_index: bool,
 }
 
 impl Alteration {
@@ -60,7 +63,9 @@ impl Alteration {
             let key = keys
                 .iter_mut()
                 .rfind(|it| it.columns == index.columns && !it.is_primary && it.name.is_none());
-            key.into_iter().for_each(|it| it.name = Some(named.name.clone()));
+            if let Some(key) = key {
+                (key.name, key.has_index) = (Some(named.name.clone()), true);
+            }
         }
         let (name, copies, origin) =
             (table.full_name(), layout.copies, layout.constraints.conversions.zone.clone());
@@ -204,24 +209,20 @@ impl Alteration {
         };
         let table = CreateTableBuilder::new(Ident::new("altered").into())
             .columns(self.columns.iter().map(untyped).collect());
-        let (keys, primary) =
+        let Keys { unique, primary } =
             super::constraints::of(&table.constraints(vec![constraint.clone()]).build())?;
         primary.iter().for_each(|&at| self.columns[at].rule.required = true);
-        for key in keys {
+        for (key, name) in unique {
             let columns = key.iter().map(|&at| self.columns[at].field.name().clone()).collect_vec();
-            let name = if let TableConstraint::Unique(it) = constraint {
-                it.name.as_ref().map(folded)
-            } else {
-                None
-            };
+            let has_index = name.is_some() && matches!(constraint, TableConstraint::Unique(_));
             let index = |name| DirectoryChange::CreateIndex {
                 name,
                 table: self.name.clone(),
                 columns: columns.clone(),
                 is_unique: true,
             };
-            self.changes.extend(name.clone().map(index));
-            self.add_key(AlteredKey { columns, is_primary: key == primary, name })?;
+            self.changes.extend(name.clone().filter(|_| has_index).map(index));
+            self.add_key(AlteredKey { columns, is_primary: key == primary, name, has_index })?;
         }
         Ok(())
     }
@@ -250,7 +251,8 @@ impl Alteration {
                 Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
             };
         };
-        let index = self.keys.remove(at).name.map(|it| QualifiedName::new(&self.name.schema, &it));
+        let AlteredKey { name, has_index, .. } = self.keys.remove(at);
+        let index = name.filter(|_| has_index).map(|it| QualifiedName::new(&self.name.schema, &it));
         self.changes.extend(index.map(DirectoryChange::DropIndex));
         Ok(())
     }
@@ -285,6 +287,7 @@ impl Alteration {
         let clustering =
             Clustering { columns: self.cluster_by.iter().filter_map(position).collect(), level: 1 };
         let primary = self.keys.iter().position(|it| it.is_primary).map(|at| at as u32);
+        let key_names = self.keys.into_iter().map(|it| it.name.filter(|_| !it.has_index)).collect();
         let (fields, rules, lengths, roundings): (Vec<_>, Vec<_>, _, _) = self
             .columns
             .into_iter()
@@ -296,7 +299,7 @@ impl Alteration {
             fields: Fields::numbered(fields.len()),
             rules,
             clustering,
-            constraints: Constraints { keys, lengths, conversions, primary },
+            constraints: Constraints { keys, lengths, conversions, primary, key_names },
         };
         (
             TableDefinition::stored(self.name.to_string(), Arc::new(Schema::new(fields))),
@@ -317,7 +320,7 @@ fn take_apart(
     layout: &Layout,
     value: impl Fn(&str, &ColumnRule) -> String,
 ) -> (Vec<AlteredColumn>, Vec<AlteredKey>) {
-    let Constraints { keys, lengths, conversions, primary } = &layout.constraints;
+    let Constraints { keys, lengths, conversions, primary, key_names } = &layout.constraints;
     let columns =
         table.schema.fields().iter().zip(&layout.rules).enumerate().map(|(at, (field, rule))| {
             AlteredColumn {
@@ -330,7 +333,8 @@ fn take_apart(
         });
     let keys = keys.iter().zip(0..).map(|(key, at)| {
         let columns = key.iter().map(|&column| table.schema.field(column).name().clone()).collect();
-        AlteredKey { columns, is_primary: *primary == Some(at), name: None }
+        let name = key_names.get(at as usize).cloned().flatten();
+        AlteredKey { columns, is_primary: *primary == Some(at), name, has_index: false }
     });
     (columns.collect(), keys.collect())
 }

@@ -1,13 +1,7 @@
 //! Keys and lengths of a stored table: how `CREATE TABLE` gives them, and how a write keeps them.
 //!
 //! A write checks its keys against each other and against the rows that it has pinned. It commits only
-<<<<<<< main
-//! if no other has added rows since, and otherwise checks its keys against those.
-||||||| base
-//! if no other has added rows since, and otherwise runs again.
-=======
-//! if no rows that others have added since can have its keys, and otherwise runs again.
->>>>>>> growth
+//! if no rows that others have added since can have its keys, and otherwise checks its keys against those.
 
 use datafusion::common::{JoinType, Result as PlanResult};
 use datafusion::functions_aggregate::count::count_udaf;
@@ -22,17 +16,9 @@ use pivotwell_dialect::algebra::{columns, filter, join, project};
 use pivotwell_dialect::{CHECK_UNIQUE, folded};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-<<<<<<< main
-pub fn of(create: &CreateTable) -> Result<Keys> {
-||||||| base
-/// The keys, and the positions of the primary key's columns.
-pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
-=======
 const LAST_EXISTING: &str = "last existing";
 
-/// The keys, and the positions of the primary key's columns.
-pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
->>>>>>> growth
+pub fn of(create: &CreateTable) -> Result<Keys> {
     let position = |key: &IndexColumn| {
         let ast::Expr::Identifier(name) = &key.column.expr else {
             return Err(Error::unsupported("an expression in a key"));

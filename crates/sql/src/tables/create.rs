@@ -8,19 +8,9 @@ use datafusion::logical_expr::{CreateExternalTable, DdlStatement, LogicalPlan};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption};
 use itertools::Itertools;
-<<<<<<< main
-use pivotwell_catalog::{Statistics, TableDefinition};
+use pivotwell_catalog::{Actor, Statistics, TableDefinition};
 use pivotwell_dialect::{BaseType, PROVISIONAL_NUMERIC, SqlType, UNSTATED_FORMAT, folded, plan};
 use pivotwell_formats::scan::{Rules, names_a_period};
-||||||| base
-use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_dialect::{BaseType, PROVISIONAL_NUMERIC, SqlType, folded, plan};
-use pivotwell_formats::scan::Rules;
-=======
-use pivotwell_catalog::{Actor, Statistics, TableDefinition};
-use pivotwell_dialect::{BaseType, PROVISIONAL_NUMERIC, SqlType, folded, plan};
-use pivotwell_formats::scan::Rules;
->>>>>>> growth
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
 use super::ddl::written_name;
@@ -67,20 +57,12 @@ impl Tables {
         else {
             return Err(Error::internal("a statement defines no table"));
         };
-<<<<<<< main
-        let name = table_name(&command.name)?;
-        let location = supported_location(command)?;
-        let format = format_of(command, location)?;
-||||||| base
-        let name = table_name(&command.name)?;
-        let (location, format) = (supported_location(command)?, format_of(command)?);
-=======
         let directory = self.0.catalog.directory()?;
         let name = directory
             .place(&directory.principal(actor)?, &written_name(&written.name)?, false)?
             .to_string();
-        let (location, format) = (supported_location(command)?, format_of(command)?);
->>>>>>> growth
+        let location = supported_location(command)?;
+        let format = format_of(command, location)?;
         if command.if_not_exists && self.0.catalog.table(&name).is_some() {
             return Ok(None);
         }
@@ -193,33 +175,13 @@ async fn define_parquet(
     let in_folders = partitions(&files, partitioned_by)?;
     let mut kinds = footers.clone();
     let is_load = table.declared;
-<<<<<<< main
     for some in files.chunks(MOST_FOOTERS) {
         // A load looks at every file, since its mistakes last.
         let is_settled = !is_load && schema::first_unknown(&given, &kinds, &in_folders).is_none();
         if is_settled || footers.len() == files.len() {
             break;
-||||||| base
-    if is_load {
-        let mut read = footers.clone();
-        for some in files.chunks(MOST_FOOTERS) {
-            if footers.len() < files.len() {
-                read = footer::read_all(some.to_vec(), &lister.places).await?;
-            }
-            let columns = |footer: &Footer| (footer.schema.clone(), folder_columns(&footer.file));
-            kinds = kinds.iter().chain(&read).unique_by(|it| columns(it)).cloned().collect();
-=======
-    if is_load {
-        let mut read = footers.clone();
-        for some in files.chunks(MOST_FOOTERS) {
-            if footers.len() < files.len() {
-                read = lister.remembered.footers.read_all(some.to_vec(), &lister.places).await?;
-            }
-            let columns = |footer: &Footer| (footer.schema.clone(), folder_columns(&footer.file));
-            kinds = kinds.iter().chain(&read).unique_by(|it| columns(it)).cloned().collect();
->>>>>>> growth
         }
-        let read = footer::read_all(some.to_vec(), &lister.places).await?;
+        let read = lister.remembered.footers.read_all(some.to_vec(), &lister.places).await?;
         let columns = |footer: &Footer| (footer.schema.clone(), folder_columns(&footer.file));
         kinds = kinds.iter().chain(&read).unique_by(|it| columns(it)).cloned().collect();
     }

@@ -17,14 +17,8 @@ use pivotwell_dialect::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
-<<<<<<< main
 use super::constraints::Keys;
-use super::ddl::{count, parse_name};
-||||||| base
-use super::ddl::{count, parse_name};
-=======
 use super::ddl::count;
->>>>>>> growth
 use super::defaults::Written;
 use super::schema::column_type;
 use pivotwell_dialect::{holds_plain_numeric, plain_numeric};

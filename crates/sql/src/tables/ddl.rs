@@ -5,25 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::{
-<<<<<<< main
-    AlterTable, AlterTableOperation, Analyze, CreateIndex, Expr, Ident, ObjectName, SqlOption,
-    Value,
-||||||| base
-    AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
-=======
     AlterTable, AlterTableOperation, Analyze, Expr, Ident, ObjectName, SqlOption, Value,
->>>>>>> growth
 };
-<<<<<<< main
-use pivotwell_catalog::{Table, conflict};
-use pivotwell_dialect::{SCHEMA, folded};
-||||||| base
-use pivotwell_catalog::Table;
-use pivotwell_dialect::{SCHEMA, folded};
-=======
-use pivotwell_catalog::{Actor, Need, Table, WrittenName};
+use pivotwell_catalog::{Actor, Need, Table, WrittenName, conflict};
 use pivotwell_dialect::{CATALOG, folded};
->>>>>>> growth
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
 use super::options::switch;
@@ -93,30 +78,6 @@ impl Tables {
         .await
     }
 
-<<<<<<< main
-    /// `CREATE INDEX`, which pandas sends unasked. None is built, so it must be one that changes no answer.
-    pub fn check_index(&self, index: &CreateIndex) -> Result<()> {
-        if index.unique {
-            return Err(Error::unsupported("CREATE UNIQUE INDEX")
-                .with_hint("Write UNIQUE in CREATE TABLE."));
-        }
-        if index.predicate.is_some() {
-            return Err(Error::unsupported("a partial index"));
-        }
-        let table = self.0.catalog.existing_table(&parse_name(&index.table_name)?)?;
-        for key in &index.columns {
-            let Expr::Identifier(name) = &key.column.expr else {
-                return Err(Error::unsupported("an expression in an index"));
-            };
-            check_column(&table, name)?;
-        }
-        index.include.iter().try_for_each(|it| check_column(&table, it))
-    }
-
-    /// `ANALYZE`, of one table or of all. `run` answers an ordinary query.
-||||||| base
-    /// `ANALYZE`, of one table or of all. `run` answers an ordinary query.
-=======
     fn own_table(&self, name: &ObjectName, actor: &Actor) -> Result<Arc<Table>> {
         let directory = self.0.catalog.directory()?;
         let name = directory.resolve(
@@ -137,11 +98,11 @@ impl Tables {
         let own = directory.relations().filter(|it| {
             directory.allows(&who, it, Need::Ownership) && directory.is_open_to(&who, it)
         });
-        Ok(own.filter_map(|it| self.0.catalog.table(&directory.name_of(it).to_string())).collect())
+        let tables = own.filter_map(|it| self.0.catalog.table(&directory.name_of(it).to_string()));
+        Ok(tables.filter(|it| it.definition.check_readable().is_ok()).collect())
     }
 
     /// `run` answers an ordinary query.
->>>>>>> growth
     pub async fn analyze<Answer>(
         &self,
         tables: Vec<Arc<Table>>,
@@ -151,41 +112,12 @@ impl Tables {
     where
         Answer: Future<Output = Result<Vec<RecordBatch>>>,
     {
-<<<<<<< main
-        let tables = match &statement.table_name {
-            Some(name) => vec![self.0.catalog.existing_table(&parse_name(name)?)?],
-            None => {
-                let all = self.0.catalog.tables().into_iter();
-                all.filter(|it| it.definition.check_readable().is_ok()).collect()
-            }
-        };
-||||||| base
-        let tables = match &statement.table_name {
-            Some(name) => vec![self.0.catalog.existing_table(&parse_name(name)?)?],
-            None => self.0.catalog.tables(),
-        };
-=======
->>>>>>> growth
         for table in tables {
             table.definition.check_readable()?;
             self.grow(&table).await;
             let table = self.0.catalog.table(&table.definition.name).unwrap_or(table);
             // The columns that are listed are analyzed, with all the others.
-<<<<<<< main
-            statement.columns.iter().try_for_each(|it| check_column(&table, it))?;
-||||||| base
-            for column in statement.columns.iter().map(folded) {
-                let message = format!("column \"{column}\" does not exist");
-                let found = table.definition.schema.index_of(&column);
-                found.map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))?;
-            }
-=======
-            for column in columns.iter().map(folded) {
-                let message = format!("column \"{column}\" does not exist");
-                let found = table.definition.schema.index_of(&column);
-                found.map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))?;
-            }
->>>>>>> growth
+            columns.iter().try_for_each(|it| check_column(&table, it))?;
             let analyzing = async {
                 let table = self.pin(table.clone()).await?.table().clone();
                 let found = statistics::analyze(&table, &run).await?;

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 
 use arrow::datatypes::{FieldRef, SchemaRef};
@@ -35,12 +35,8 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
-<<<<<<< main
-use super::{hive, runs};
-||||||| base
-=======
+use super::hive;
 use super::listing::Selection;
->>>>>>> growth
 
 /// How many footers a query waits for, of local files and of far ones.
 const MOST_NEAR: usize = 4096;
@@ -63,16 +59,7 @@ const MOST_COLUMNS: usize = i16::MAX as usize;
 
 pub struct Footer {
     pub file: Arc<File>,
-<<<<<<< main
-    pub row_groups: Vec<(Rows, Bytes)>,
-    zones: KeptZones,
-    zones_of_runs: OnceLock<Arc<[Zone]>>,
-||||||| base
-    pub row_groups: Vec<(Rows, Bytes)>,
-    zones: KeptZones,
-=======
     shape: KeptShape,
->>>>>>> growth
     /// In the file's own types.
     pub schema: SchemaRef,
     /// See [`footer::meant_as_clocks`].
@@ -166,9 +153,8 @@ impl Footers {
         let footers: Vec<_> = files.iter().map(|file| of(&known, file).cloned()).collect();
         drop(known);
         let density = Density::of(footers.iter().flatten());
-        let row_groups: usize = footers.iter().flatten().map(|it| it.row_groups.len()).sum();
         let listed = files.into_iter().zip(footers).map(|(file, footer)| match footer {
-            Some(footer) => footer.list(file, row_groups > runs::MOST_SINGLE_ROW_GROUPS),
+            Some(footer) => footer.list(file),
             None => density.list(file),
         });
         listed.collect()
@@ -384,29 +370,10 @@ impl DecodedFooter {
             ParquetError::NYI(what) => Error::unsupported(format!("{what} in {}", file.location)),
             other => corrupt(&file, &other),
         })?;
-<<<<<<< main
-        Ok(Self {
-            row_groups: row_groups(loaded.metadata())
-                .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
-            zones: KeptZones::if_there_is_room(zones::of_footer(
-                loaded.metadata(),
-                loaded.schema(),
-            )),
-            zones_of_runs: OnceLock::new(),
-||||||| base
-        Ok(Self {
-            row_groups: row_groups(loaded.metadata())
-                .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?,
-            zones: KeptZones::if_there_is_room(zones::of_footer(
-                loaded.metadata(),
-                loaded.schema(),
-            )),
-=======
         let row_groups = row_groups(loaded.metadata())
             .ok_or_else(|| corrupt(&file, &"its footer has a negative count"))?;
         let footer = Footer {
             shape: KeptShape::default(),
->>>>>>> growth
             schema: footer::meant(&loaded),
             schema_of_clocks: footer::meant_as_clocks(&loaded),
             partitions: partitions(&file, &loaded),
@@ -427,26 +394,10 @@ impl Footer {
         self.shape.0.rows()
     }
 
-<<<<<<< main
-    fn list(&self, file: File, in_runs: bool) -> ListedFile {
-||||||| base
-    fn list(&self, file: File) -> ListedFile {
-=======
     fn list(self: Arc<Self>, file: File) -> MeasuredFile {
->>>>>>> growth
         let file = File { nominal_rows: None, ..file };
         let file = if file == *self.file { self.file.clone() } else { Arc::new(file) };
-<<<<<<< main
-        if in_runs {
-            let zones = self.zones_of_runs.get_or_init(|| runs::zones(&self.zones.0)).clone();
-            return ListedFile { file, row_groups: runs::sizes(&self.row_groups), zones };
-        }
-        ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.0.clone() }
-||||||| base
-        ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.0.clone() }
-=======
         MeasuredFile { file, measure: Measure::Read(self) }
->>>>>>> growth
     }
 }
 

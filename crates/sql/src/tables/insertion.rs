@@ -48,20 +48,8 @@ impl Tables {
     /// A table that can be written to. It may wait for the catalog.
     pub fn stored_table(&self, name: &str) -> Result<(Arc<Table>, Layout)> {
         let table = self.0.catalog.existing_table(name)?;
-<<<<<<< main
         table.definition.check_readable()?;
-        let layout = self.0.catalog.layout(&table)?.ok_or_else(|| {
-            Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
-                .with_hint("Only a table that CREATE TABLE made can be written to.")
-        })?;
-||||||| base
-        let layout = self.0.catalog.layout(&table)?.ok_or_else(|| {
-            Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
-                .with_hint("Only a table that CREATE TABLE made can be written to.")
-        })?;
-=======
         let layout = self.0.catalog.layout(&table)?.ok_or_else(|| not_stored(name))?;
->>>>>>> growth
         Ok((table, layout))
     }
 }
@@ -457,21 +445,11 @@ fn is_parameter(cell: &ast::Expr) -> bool {
 
 /// The type that a parameter has if it is stored in this column.
 fn spelled_column(column: &Field) -> Option<ast::DataType> {
-<<<<<<< main
     match SqlType::of(column).base {
         _ if !column.data_type().is_string() => spelled(column.data_type()),
         BaseType::Byte => parse_type("\"char\""),
         own => parse_type(own.name()),
     }
-||||||| base
-=======
-    let name = match SqlType::of(column).base {
-        _ if !column.data_type().is_string() => return spelled(column.data_type()),
-        BaseType::Byte => "\"char\"",
-        own => own.name(),
-    };
-    parse_type(name)
->>>>>>> growth
 }
 
 fn parse_type(name: &str) -> Option<ast::DataType> {

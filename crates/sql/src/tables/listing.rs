@@ -111,16 +111,8 @@ impl Lister {
     ) -> Result<Vec<Selection>> {
         let table = &pinned.definition;
         if let Format::Csv(dialect) = &table.format {
-<<<<<<< main
-            let files = Arc::new(csv::list(pinned, dialect, columns, self).await?);
-            return Ok(vec![Selection { files, pruned: Pruned::No }; scans.len()]);
-||||||| base
-            let files = Arc::new(csv::list(table, dialect, self).await?);
-            return Ok(vec![Selection { files, pruned: Pruned::No }; scans.len()]);
-=======
-            let files = csv::list(table, dialect, self).await?;
+            let files = csv::list(pinned, dialect, columns, self).await?;
             return Ok(vec![Selection::listed(TableSnapshot::of_listing(&files)); scans.len()]);
->>>>>>> growth
         }
         let search = Arc::new(Search::for_scans(table, scans));
         let files = self.find(&table.location, &search).await?;

@@ -14,13 +14,7 @@ use pivotwell_planner::query::TableSnapshot;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-<<<<<<< main
 use super::csv::has_text;
-use super::ddl::parse_name;
-||||||| base
-use super::ddl::parse_name;
-=======
->>>>>>> growth
 use super::remote::RemoteTables;
 use super::schema::IN_A_ZONE;
 use super::{Insertion, PinnedTable, Tables, create, csv};
@@ -42,54 +36,6 @@ impl RemoteTables {
     /// the files that the client has uploaded.
     pub fn load(
         &self,
-<<<<<<< main
-        table: &ObjectName,
-        columns: &[String],
-        force_null: &[String],
-        location: &str,
-        format: Format,
-        is_in_utc: bool,
-    ) -> Result<(Insertion, SessionState, LogicalPlan)> {
-        let insertion = Insertion::new(self.stored_table(&parse_name(table)?)?, columns)?;
-        let TableDefinition { name, schema, .. } = &insertion.table.definition;
-        let schema = match columns {
-            [] => Arc::clone(schema),
-            _ => {
-                let fields = columns.iter().filter_map(|name| schema.field_with_name(name).ok());
-                Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
-            }
-        };
-        let schema = as_written(&schema, matches!(format, Format::Csv(_)), is_in_utc);
-        let schema = match format {
-            Format::Csv(_) => with_rules(&schema, &insertion, force_null)?,
-            _ => schema,
-        };
-        let (name, location) = (format!("the files for {name}"), location.into());
-        let files =
-            self.pin_files(TableDefinition { name, location, schema, declared: true, format })?;
-||||||| base
-        table: &ObjectName,
-        columns: &[String],
-        force_null: &[String],
-        location: &str,
-        format: Format,
-        is_in_utc: bool,
-    ) -> Result<(Insertion, SessionState, LogicalPlan)> {
-        let insertion = Insertion::new(self.stored_table(&parse_name(table)?)?, columns)?;
-        let TableDefinition { name, schema, .. } = &insertion.table.definition;
-        let schema = match columns {
-            [] => Arc::clone(schema),
-            _ => {
-                let fields = columns.iter().filter_map(|name| schema.field_with_name(name).ok());
-                Arc::new(Schema::new(fields.cloned().collect::<Vec<_>>()))
-            }
-        };
-        let schema = as_written(&schema, matches!(format, Format::Csv(_)), is_in_utc);
-        let schema = forcing_null(&schema, force_null)?;
-        let (name, location) = (format!("the files for {name}"), location.into());
-        let files =
-            self.pin_files(TableDefinition { name, location, schema, declared: true, format })?;
-=======
         insertion: &Insertion,
         forced: &ForcedColumns,
         location: Option<&str>,
@@ -106,7 +52,6 @@ impl RemoteTables {
         let location = location.unwrap_or_default().into();
         let files = TableDefinition { name, location, schema, declared: true, format };
         let files = self.pin_files(files, is_uploaded)?;
->>>>>>> growth
         let plan = LogicalPlanBuilder::scan("files", provider_as_source(files), None)
             .and_then(|it| it.build());
         Ok((self.state_without_tables()?, plan.map_err(to_error)?))
@@ -137,20 +82,6 @@ impl Tables {
     }
 }
 
-<<<<<<< main
-/// Marks the columns that `FORCE_NULL` `names`. The reader is also told of the table's limits, since
-/// only it knows the line that breaks one.
-fn with_rules(schema: &Schema, into: &Insertion, names: &[String]) -> Result<Arc<Schema>> {
-    if let Some(name) = names.iter().find(|name| schema.fields().find(name).is_none()) {
-        let message = format!("FORCE_NULL column \"{name}\" not referenced by COPY");
-        return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-||||||| base
-/// Marks the columns that `FORCE_NULL` names.
-fn forcing_null(schema: &Schema, names: &[String]) -> Result<Arc<Schema>> {
-    if let Some(name) = names.iter().find(|name| schema.fields().find(name).is_none()) {
-        let message = format!("FORCE_NULL column \"{name}\" not referenced by COPY");
-        return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-=======
 /// Gives the columns of CSV their rules. The insertion checks `NOT NULL` and lengths too, but only the reader
 /// can name the line.
 fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Result<Arc<Schema>> {
@@ -160,22 +91,8 @@ fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Resu
             let message = format!("{option} column \"{name}\" not referenced by COPY");
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
->>>>>>> growth
     }
     let fields = schema.fields().iter().map(|field| {
-<<<<<<< main
-        let at = into.table.definition.schema.index_of(field.name()).ok();
-        let length = at.and_then(|at| *into.layout.constraints.lengths.get(at)?);
-        let rules = Rules {
-            forces_null: names.contains(field.name()),
-            is_required: at.is_some_and(|at| into.layout.rules[at].required),
-            length: length.filter(|_| field.data_type().is_string()),
-            ..Rules::default()
-        };
-        rules.on(field)
-||||||| base
-        Rules { forces_null: names.contains(field.name()), ..Rules::default() }.on(field)
-=======
         let at = into.table.definition.schema.index_of(field.name()).map_err(Error::internal)?;
         let is_among = |names: &[String]| names.iter().any(|it| it == "*" || it == field.name());
         let length = into.layout.constraints.lengths.get(at).copied().flatten();
@@ -188,7 +105,6 @@ fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Resu
             ..Rules::default()
         };
         Ok(rules.on(field))
->>>>>>> growth
     });
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
@@ -197,23 +113,13 @@ fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Resu
 fn as_written(schema: &Schema, is_csv: bool, is_in_utc: bool) -> Arc<Schema> {
     // The reader knows the session's zone only for microseconds.
     let needs_cast = |own: &DataType| matches!(own, DataType::Timestamp(unit, _) if *unit != TimeUnit::Microsecond);
+    let is_composite =
+        |own: &DataType| own.is_nested() && Json::of(own).is_none() && !is_plain_numeric(own);
     let fields = schema.fields().iter().map(|field| match field.data_type() {
-<<<<<<< main
-        own if is_csv && has_text(own) && (own.is_nested() || *own == UUID || needs_cast(own)) => {
+        own if is_csv && (needs_cast(own) || is_composite(own)) && has_text(own) => {
             Arc::new(Rules { stays_text: true, ..Rules::default() }.on(field))
         }
-        own if Json::of(own).is_some() || is_csv && own.is_nested() => {
-||||||| base
-        own if Json::of(own).is_some()
-            || is_csv && (own.is_nested() || *own == UUID || needs_cast(own)) =>
-        {
-=======
-        own if Json::of(own).is_some() && !is_csv
-            || is_csv
-                && (needs_cast(own)
-                    || own.is_nested() && Json::of(own).is_none() && !is_plain_numeric(own)) =>
-        {
->>>>>>> growth
+        own if is_csv && is_composite(own) || !is_csv && Json::of(own).is_some() => {
             Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
         }
         _ if !is_csv && !is_in_utc => {

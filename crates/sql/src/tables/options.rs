@@ -20,7 +20,6 @@ impl Options {
         self.0.remove(name)
     }
 
-<<<<<<< main
     pub fn take_header(&mut self) -> Option<String> {
         self.take("header").or_else(|| self.take("has_header"))
     }
@@ -37,22 +36,6 @@ impl Options {
         }
     }
 
-    /// Whether there is a `header` unless an option says.
-    pub fn csv(&mut self, header: bool) -> Result<Csv> {
-        let given = self.take_header();
-        let header = given.map_or(Ok(header), |value| switch("header", &value))?;
-        if self.take("encoding").is_some_and(|it| !["utf8", "utf-8"].contains(&&*it.to_lowercase()))
-        {
-            return Err(invalid("the only encoding is UTF-8".into()));
-||||||| base
-    /// Whether there is a `header` unless an option says.
-    pub fn csv(&mut self, header: bool) -> Result<Csv> {
-        let given = self.take("header").or_else(|| self.take("has_header"));
-        let header = given.map_or(Ok(header), |value| switch("header", &value))?;
-        if self.take("encoding").is_some_and(|it| !["utf8", "utf-8"].contains(&&*it.to_lowercase()))
-        {
-            return Err(invalid("the only encoding is UTF-8".into()));
-=======
     /// Takes an option only if it has this value, and says whether it had.
     pub fn take_if(&mut self, name: &str, value: &str) -> bool {
         self.0.get(name).is_some_and(|it| it.eq_ignore_ascii_case(value))
@@ -61,7 +44,7 @@ impl Options {
 
     /// What no option says is as in the `usual` dialect.
     pub fn csv(&mut self, usual: Csv) -> Result<Csv> {
-        let given = self.take("header").or_else(|| self.take("has_header"));
+        let given = self.take_header();
         let header = given.map_or(Ok(usual.header), |value| switch("header", &value))?;
         let encoding = self.take("encoding").map(|it| encoding_named(&it)).transpose()?;
         let delimiter = self.byte("delimiter", usual.delimiter)?;
@@ -74,7 +57,6 @@ impl Options {
                 return Err(invalid("the delimiter overlaps an escape or the NULL text".into()));
             }
             return Ok(usual);
->>>>>>> growth
         }
         let quote = self.byte("quote", b'"')?;
         let (escape, null) = (self.byte("escape", quote)?, &usual.null);

@@ -5,14 +5,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-<<<<<<< main
-use datafusion::common::{Result, not_impl_err};
-use datafusion::datasource::{provider_as_source, source_as_provider};
-||||||| base
-use datafusion::common::{Result, not_impl_err};
-=======
 use datafusion::common::{Result, internal_err, not_impl_err};
->>>>>>> growth
+use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
@@ -31,29 +25,25 @@ use pivotwell_executor::program;
 
 pub(super) const AUDITOR: Auditor = Auditor(|scan, filters| {
     let provider = source_as_provider(&scan.source).ok()?;
-    let PinnedTable { table, files, .. } = provider.downcast_ref()?;
+    let pinned @ PinnedTable { table, .. } = provider.downcast_ref()?;
     let refusals = |field| Refusals::of(&table.definition, field, Expr::default());
     let mut fields = table.definition.schema.fields().iter();
     fields.find(|&field| !matches!(refusals(field), Refusals::None))?;
-    let (table, files) = (table.clone(), files.clone());
-    Some(provider_as_source(Arc::new(PinnedTable { table, files, audit_filters: Some(filters) })))
+    Some(provider_as_source(Arc::new(PinnedTable {
+        audit_filters: Some(filters),
+        ..pinned.clone()
+    })))
 });
 
 /// It is lowered to a scan on the workers, and never executed by DataFusion. Nor is DataFusion told
 /// its statistics, so they cannot become an answer.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PinnedTable {
     table: Arc<Table>,
-<<<<<<< main
     files: Arc<Files>,
     audit_filters: Option<Vec<Expr>>,
-||||||| base
-    files: Files,
-=======
-    files: Files,
     /// The name of the column of positions, if it has one.
     positions: Option<&'static str>,
->>>>>>> growth
 }
 
 #[derive(Debug)]
@@ -65,22 +55,8 @@ enum Files {
 }
 
 impl PinnedTable {
-<<<<<<< main
-    pub fn new(table: Arc<Table>, files: impl Into<Arc<Vec<ListedFile>>>) -> Self {
-        let files = Files::Known(Selection { files: files.into(), ..Selection::default() });
-        Self::of(table, files)
-    }
-
-    fn of(table: Arc<Table>, files: Files) -> Self {
-        Self { table, files: Arc::new(files), audit_filters: None }
-||||||| base
-    pub fn new(table: Arc<Table>, files: Vec<ListedFile>) -> Self {
-        let files = Files::Known(Selection { files: Arc::new(files), ..Selection::default() });
-        Self { table, files }
-=======
     pub fn new(table: Arc<Table>, files: TableSnapshot) -> Self {
         Self::of(table, Files::Known(Selection::stored(files)))
->>>>>>> growth
     }
 
     pub(super) fn in_folder(table: Arc<Table>, lister: Lister) -> Self {
@@ -93,32 +69,23 @@ impl PinnedTable {
 
     pub(super) fn remote(table: Arc<Table>, files: RemoteFiles) -> Self {
         Self::of(table, Files::Remote(files))
-<<<<<<< main
-||||||| base
-        Self { table, files: Files::Remote(files) }
-=======
     }
 
     fn of(table: Arc<Table>, files: Files) -> Self {
-        Self { table, files, positions: None }
+        Self { table, files: Arc::new(files), audit_filters: None, positions: None }
     }
 
     /// The same stored table, with one more column under this `name`: each row's position in the query's snapshot.
     pub(super) fn with_positions(&self, name: &'static str) -> Result<Self> {
-        let files = match &self.files {
-            Files::Known(files) => Files::Known(files.clone()),
-            Files::Remote(files) => Files::Remote(files.clone()),
-            Files::InFolder(_) | Files::InSnapshot(..) => {
-                return internal_err!("a table is not stored");
-            }
-        };
-        Ok(Self { table: self.table.clone(), files, positions: Some(name) })
+        if let Files::InFolder(_) | Files::InSnapshot(..) = *self.files {
+            return internal_err!("a table is not stored");
+        }
+        Ok(Self { positions: Some(name), ..self.clone() })
     }
 
     /// See [`Self::with_positions`].
     pub fn position_column(&self) -> Option<usize> {
         self.positions.map(|_| self.table.definition.schema.fields().len())
->>>>>>> growth
     }
 
     /// Its files, if they were fixed when it was pinned.

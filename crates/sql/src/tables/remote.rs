@@ -10,14 +10,8 @@
 //! - The user's expressions are evaluated only in the planning process: see [`filter`].
 //! - Lists of files stay in the coordinator, with the leases on them. A plan is made with one
 //!   stand-in for each list, and [`TableServer::restore`] puts the files in its place.
-<<<<<<< main
-//! - Tables, views and users are sent when they have changed since that process last had them, and
-//!   tables and views only when a statement names them.
-||||||| base
-//! - Tables, views and users are sent when they have changed since that process last had them.
-=======
-//! - Tables, views and the directory are sent when they have changed since that process last had them.
->>>>>>> growth
+//! - Tables, views and the directory are sent when they have changed since that process last had them,
+//!   and tables and views only when a statement names them.
 
 mod filter;
 mod listings;
@@ -25,7 +19,7 @@ mod server;
 mod views;
 mod wanted;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -42,15 +36,7 @@ use datafusion::sql::parser::Statement;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
-<<<<<<< main
-use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users};
-||||||| base
-use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users, Views};
-=======
-use pivotwell_catalog::{
-    Directory, DirectoryUpdate, Layout, MapUpdate, QueryFilter, Table, TableDefinition, View, Views,
-};
->>>>>>> growth
+use pivotwell_catalog::{Directory, DirectoryUpdate, Layout, QueryFilter, Table, TableDefinition};
 use pivotwell_dialect::{CATALOG, SCHEMA, TableKeys, to_error};
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::Query;
@@ -60,15 +46,9 @@ use serde::{Deserialize, Serialize};
 
 use self::filter::Filter;
 pub use self::listings::Listings;
-<<<<<<< main
-pub use self::server::{Sent, TableServer};
+pub use self::server::{Dependencies, Sent, TableServer};
 use self::views::KnownViews;
 pub use self::views::{ViewOutline, ViewOutlines};
-||||||| base
-pub use self::server::{Sent, TableServer};
-=======
-pub use self::server::{Dependencies, Sent, TableServer};
->>>>>>> growth
 use self::wanted::Wanted;
 use super::growth::can_grow;
 use super::listing::Columns;
@@ -94,17 +74,10 @@ pub enum Question {
     /// The same, but for those that have been selected from.
     GrowUnlisted(Vec<String>),
     Stored(String),
-<<<<<<< main
-    Grantable,
-    Outlines,
+    Outlines(Vec<String>),
+    /// By its [id](pivotwell_catalog::View::id).
     View(String),
     ViewOutlines,
-||||||| base
-    Grantable,
-    Outlines,
-=======
-    Outlines(Vec<String>),
->>>>>>> growth
     SystemSchemas,
     SystemPage(String, QueryFilter),
     /// Answers [`Reply::Evaluate`].
@@ -128,17 +101,8 @@ pub enum Reply {
 /// What has changed in the catalog since the process's last statement.
 #[derive(Serialize, Deserialize)]
 pub struct Changes {
-<<<<<<< main
     forget_views: bool,
-    changed_in_transaction: BTreeSet<String>,
-    users: Option<Arc<Users>>,
-||||||| base
-    views: Option<Arc<Views>>,
-    users: Option<Arc<Users>>,
-=======
-    views: Option<MapUpdate<String, View>>,
     directory: Option<Box<DirectoryUpdate>>,
->>>>>>> growth
     forget_tables: bool,
 }
 
@@ -199,48 +163,17 @@ struct Shared {
     link: Link<Question, Reply>,
     base: SessionState,
     system: OnceLock<Arc<dyn SchemaProvider>>,
-<<<<<<< main
     views: Mutex<KnownViews>,
-    changed_in_transaction: Mutex<BTreeSet<String>>,
-    users: Mutex<Option<Arc<Users>>>,
-||||||| base
-    views: Mutex<Option<Arc<Views>>>,
-    users: Mutex<Option<Arc<Users>>>,
-=======
-    views: Mutex<Option<Arc<Views>>>,
     directory: Mutex<Option<Arc<Directory>>>,
->>>>>>> growth
     tables: Mutex<HashMap<String, Arc<Table>>>,
     times_grown: AtomicU64,
 }
 
 impl RemoteTables {
     pub fn new(link: Link<Question, Reply>, base: SessionState) -> Self {
-<<<<<<< main
-        let (system, views, changed_in_transaction, users, tables, times_grown) =
-            Default::default();
-||||||| base
-        let (system, views, users, tables, times_grown) = Default::default();
-=======
         let (system, views, directory, tables, times_grown) = Default::default();
->>>>>>> growth
         let base = super::with_generator(base);
-<<<<<<< main
-        Self(Arc::new(Shared {
-            link,
-            base,
-            system,
-            views,
-            changed_in_transaction,
-            users,
-            tables,
-            times_grown,
-        }))
-||||||| base
-        Self(Arc::new(Shared { link, base, system, views, users, tables, times_grown }))
-=======
         Self(Arc::new(Shared { link, base, system, views, directory, tables, times_grown }))
->>>>>>> growth
     }
 
     /// Begins a statement.
@@ -249,79 +182,27 @@ impl RemoteTables {
         self.0.times_grown.store(0, Relaxed);
     }
 
-<<<<<<< main
-    /// Takes up the views and the users as they are now. `None` if nothing has changed. Otherwise it
-    /// says whether the tables that were pinned last still have their names.
-    pub fn look_again(&self) -> Result<Option<bool>> {
-        let (changes, are_current): (Changes, bool) = self.ask(Question::Changes)?;
-        let has_changed = changes.forget_views || changes.users.is_some();
-||||||| base
-    /// Takes up the views and the users as they are now. `None` if they have not changed. Otherwise it
-    /// says whether the tables that were pinned last still have their names.
-    pub fn look_again(&self) -> Result<Option<bool>> {
-        let (changes, are_current): (Changes, bool) = self.ask(Question::Changes)?;
-        let has_changed = changes.views.is_some() || changes.users.is_some();
-=======
     /// Takes up the views and the directory as they are now, and says whether they have changed.
     pub fn look_again(&self) -> Result<bool> {
         let changes: Changes = self.ask(Question::Changes)?;
-        let has_changed = changes.views.is_some() || changes.directory.is_some();
->>>>>>> growth
+        let has_changed = changes.forget_views || changes.directory.is_some();
         self.apply(changes);
-<<<<<<< main
-        Ok((has_changed || !are_current).then_some(are_current))
-||||||| base
-        Ok(has_changed.then_some(are_current))
-=======
         Ok(has_changed)
->>>>>>> growth
     }
 
-<<<<<<< main
-    fn apply(&self, changes: Changes) {
-        let Changes { forget_views, changed_in_transaction, users, forget_tables } = changes;
+    fn apply(&self, Changes { forget_views, directory, forget_tables }: Changes) {
         if forget_views {
             *self.0.views.lock() = KnownViews::default();
-        }
-        *self.0.changed_in_transaction.lock() = changed_in_transaction;
-        users.map(|users| self.0.users.lock().replace(users));
-||||||| base
-    fn apply(&self, Changes { views, users, forget_tables }: Changes) {
-        views.map(|views| self.0.views.lock().replace(views));
-        users.map(|users| self.0.users.lock().replace(users));
-=======
-    fn apply(&self, Changes { views, directory, forget_tables }: Changes) {
-        if let Some(update) = views {
-            update.apply_to(Arc::make_mut(self.0.views.lock().get_or_insert_default()));
         }
         if let Some(update) = directory {
             update.apply_to(Arc::make_mut(self.0.directory.lock().get_or_insert_default()));
         }
->>>>>>> growth
         self.0.tables.lock().retain(|_, _| !forget_tables);
-    }
-
-<<<<<<< main
-    /// Without their secrets.
-    pub fn users(&self) -> Result<Arc<Users>> {
-        self.0.users.lock().clone().ok_or_else(|| Error::internal("the users were not sent"))
-||||||| base
-    pub fn views(&self) -> Result<Arc<Views>> {
-        self.0.views.lock().clone().ok_or_else(|| Error::internal("the views were not sent"))
-    }
-
-    /// Without their secrets.
-    pub fn users(&self) -> Result<Arc<Users>> {
-        self.0.users.lock().clone().ok_or_else(|| Error::internal("the users were not sent"))
-=======
-    pub fn views(&self) -> Result<Arc<Views>> {
-        self.0.views.lock().clone().ok_or_else(|| Error::internal("the views were not sent"))
     }
 
     /// Without the users' secrets.
     pub fn directory(&self) -> Result<Arc<Directory>> {
         self.0.directory.lock().clone().ok_or_else(|| Error::internal("no directory was sent"))
->>>>>>> growth
     }
 
     /// Names that are no tables are passed over.
@@ -366,7 +247,6 @@ impl RemoteTables {
         if others.is_empty() { Ok(()) } else { self.ask(Question::GrowUnlisted(others)) }
     }
 
-<<<<<<< main
     /// The `columns` of a pinned table. Those that are text only for want of values have no type.
     pub fn with_untyped_as_null(&self, table: &str, columns: &Schema) -> Schema {
         let table = self.0.tables.lock().get(table).cloned();
@@ -380,19 +260,6 @@ impl RemoteTables {
         Schema::new(columns.collect_vec())
     }
 
-    fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {
-        let names = statements.iter().map(|it| super::names_in(&self.0.base, it));
-        names.flatten_ok().process_results(|names| names.unique().collect())
-    }
-
-||||||| base
-    fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {
-        let names = statements.iter().map(|it| super::names_in(&self.0.base, it));
-        names.flatten_ok().process_results(|names| names.unique().collect())
-    }
-
-=======
->>>>>>> growth
     pub fn system_schema(&self) -> Result<Arc<dyn SchemaProvider>> {
         if let Some(schema) = self.0.system.get() {
             return Ok(schema.clone());
@@ -418,20 +285,12 @@ impl RemoteTables {
         let pins: Vec<Pin> =
             if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
         let keyed = pins.iter().filter(|pin| !pin.keys.is_empty());
-<<<<<<< main
         let doubted = pins.iter().filter(|pin| pin.are_keys_in_doubt);
         let keys = TableKeys {
             declared: keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect(),
             in_doubt: doubted.map(|pin| pin.name.clone()).collect(),
         };
-        let wanted = Wanted::by(statements);
-||||||| base
-        let keys = TableKeys(keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect());
-        let wanted = Wanted::by(statements);
-=======
-        let keys = TableKeys(keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect());
         let (wanted, mut are_same) = (Wanted::by(statements), pins.len() == tables.len());
->>>>>>> growth
         for pin in pins {
             let (name, pinned) = (pin.name.clone(), self.pinned(pin, &wanted)?);
             are_same &= tables.contains(&(name.clone(), pinned.table().id));
@@ -453,13 +312,7 @@ impl RemoteTables {
         database.register_schema(system::SYSTEM, self.system_schema()?).map_err(to_error)?;
         databases.register_catalog(CATALOG.into(), Arc::new(database));
         let mut state = self.0.base.clone();
-<<<<<<< main
-        keys.make_known(&mut state);
         state.config_mut().set_extension(Arc::new(super::pinned::AUDITOR));
-||||||| base
-        keys.make_known(&mut state);
-=======
->>>>>>> growth
         state.register_catalog_list(Arc::new(databases));
         Ok(state)
     }

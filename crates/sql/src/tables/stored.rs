@@ -23,16 +23,8 @@ use crate::statistics;
 
 /// What knows the files of stored tables, and who holds them.
 pub trait StoredFiles: Send + Sync {
-<<<<<<< main
-    /// The files of each table, all as of one moment. None is deleted while any is held.
-    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Arc<Vec<ListedFile>>>>>;
-||||||| base
-    /// The files of each table, all as of one moment. None is deleted while any is held.
-    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>>;
-=======
     /// The files of each table, all as of one moment. None is deleted while its snapshot is held.
     fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<TableSnapshot>>>;
->>>>>>> growth
 
     /// Fails if stored tables must not be touched.
     fn check(&self) -> BoxFuture<'_, Result<()>>;
@@ -89,22 +81,18 @@ impl Tables {
     pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<PinnedTable>> {
         let mut files = self.files_of(&tables).await?;
         if let Some(left_out) = self.left_out() {
-            let is_read = |it: &ListedFile| {
-                it.file.stored.as_ref().is_none_or(|it| !left_out.contains(&it.id))
-            };
-            files.iter_mut().for_each(|files| Arc::make_mut(files).retain(is_read));
+            let is_read =
+                |it: &&Arc<FileEntry>| it.stored_id().is_none_or(|id| !left_out.contains(&id));
+            for all in &mut files {
+                *all =
+                    all.clone().with_files(all.files().iter().filter(is_read).cloned().collect());
+            }
         }
         Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
     }
 
     /// Of each table, the committed files and then the transaction's own.
-<<<<<<< main
-    async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<Arc<Vec<ListedFile>>>> {
-||||||| base
-    async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
-=======
     pub(super) async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<TableSnapshot>> {
->>>>>>> growth
         if tables.is_empty() {
             return Ok(Vec::new());
         }
@@ -113,20 +101,6 @@ impl Tables {
         let committed = tables.iter().zip(&own).filter(|(_, own)| own.layout.is_none());
         let committed = committed.map(|(table, _)| table.clone()).collect();
         let mut committed = self.stored()?.pin(committed).await?.into_iter();
-<<<<<<< main
-        let files = own.iter().map(|own| {
-            let committed = own.layout.is_none().then(|| committed.next()).flatten();
-            let mut files = committed.unwrap_or_default();
-            if !own.files.is_empty() {
-                let mut next = files.iter().flat_map(|it| &it.row_groups).map(|it| it.0.0).sum();
-                Arc::make_mut(&mut files).extend(own.files.iter().map(|it| listed(it, &mut next)));
-            }
-            files
-||||||| base
-        let files = own.iter().map(|own| {
-            let committed = own.layout.is_none().then(|| committed.next()).flatten();
-            committed.into_iter().flatten().chain(own.files.iter().map(listed)).collect()
-=======
         let files = tables.iter().zip(&own).map(|(table, own)| {
             let before = match &own.layout {
                 Some(new) => {
@@ -137,7 +111,6 @@ impl Tables {
             };
             let entries = self.own_entries(&before, own)?;
             Ok(before.with_own(entries))
->>>>>>> growth
         });
         files.collect()
     }
@@ -147,9 +120,7 @@ impl Tables {
     /// It fails if another has since changed one of those rows. The transaction can then not commit, and
     /// would see two versions of the row.
     fn own_entries(&self, committed: &TableSnapshot, own: &Written) -> Result<Vec<Arc<FileEntry>>> {
-        let added =
-            izip!(&own.files, 0..).map(|(it, at)| (it.stored_id(), it.uncommitted_entry(at)));
-        let mut entries = BTreeMap::from_iter(added);
+        let mut entries = numbered_entries(committed, &own.files);
         let is_there =
             |id| entries.contains_key(&Some(id)) || self.entry_in(committed, id).is_some();
         let (unmoved, moved): (RowsByFile, _) =
@@ -192,29 +163,7 @@ impl Tables {
 
     /// A query for all rows of these files of a stored table. It fails if the table lacks one.
     pub async fn rows_of(&self, table: Arc<Table>, wanted: &[FileId]) -> Result<Lowered> {
-<<<<<<< main
-        let all = self.files_of(std::slice::from_ref(&table)).await?.pop().unwrap_or_default();
-        let is_wanted =
-            |it: &&ListedFile| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id));
-        let files: Vec<_> = all.iter().filter(is_wanted).cloned().collect();
-        if files.len() != wanted.len() {
-            return Err(Error::new(
-                SqlState::SERIALIZATION_FAILURE,
-                "the table has other files now",
-            ));
-        }
-||||||| base
-        let mut files = self.files_of(std::slice::from_ref(&table)).await?.concat();
-        files.retain(|it| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id)));
-        if files.len() != wanted.len() {
-            return Err(Error::new(
-                SqlState::SERIALIZATION_FAILURE,
-                "the table has other files now",
-            ));
-        }
-=======
         let files = self.only_files(&table, wanted).await?;
->>>>>>> growth
         let source = provider_as_source(Arc::new(PinnedTable::new(table, files)));
         let plan = LogicalPlanBuilder::scan("files", source, None).and_then(|it| it.build());
         lower(&plan.map_err(to_error)?, &self.0.base).await
@@ -258,28 +207,25 @@ impl Tables {
     }
 }
 
-<<<<<<< main
-/// Its rows are numbered from `next`, as they will be once it has committed. A seeded sample goes by that.
-fn listed(written: &WrittenFile, next: &mut u64) -> ListedFile {
-    let WrittenFile { mut file, row_groups, zones, .. } = written.clone();
-    let first = std::mem::replace(next, *next + written.rows().0);
-    if let Some(stored) = file.stored.as_mut().filter(|it| it.row_numbers.is_empty()) {
-        stored.row_numbers.push(first..*next);
-    }
-    ListedFile { file: Arc::new(file), row_groups, zones }
+/// The entries of a transaction's `own` files. Their rows are numbered on from the `committed` ones, as they
+/// will be once it has committed. A seeded sample goes by that.
+fn numbered_entries(
+    committed: &TableSnapshot,
+    own: &[Arc<WrittenFile>],
+) -> BTreeMap<Option<FileId>, Arc<FileEntry>> {
+    let mut next = committed.files().summary().rows.0;
+    let entries = izip!(own, 0..).map(|(written, at)| {
+        let (mut written, first) = (WrittenFile::clone(written), next);
+        next += written.rows().0;
+        if let Some(stored) = written.file.stored.as_mut().filter(|it| it.row_numbers.is_empty()) {
+            stored.row_numbers.push(first..next);
+        }
+        (written.stored_id(), written.uncommitted_entry(at))
+    });
+    entries.collect()
 }
 
-/// The schema of a table's files. It says which columns take no NULL.
-||||||| base
-fn listed(written: &Arc<WrittenFile>) -> ListedFile {
-    let WrittenFile { file, row_groups, zones, .. } = WrittenFile::clone(written);
-    ListedFile { file: Arc::new(file), row_groups, zones }
-}
-
-/// The schema of a table's files. It says which columns take no NULL.
-=======
 /// The schema of a table's files. It gives each column its id, and says which take no NULL.
->>>>>>> growth
 pub fn file_schema(table: &Schema, layout: &Layout) -> SchemaRef {
     let mut ids =
         layout.fields.ids().map(|id| (PARQUET_FIELD_ID_META_KEY.into(), id.0.to_string()));

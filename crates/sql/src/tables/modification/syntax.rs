@@ -399,7 +399,9 @@ fn arbiter(named: &ConflictTarget, into: &Insertion) -> Result<Vec<usize>> {
             let names =
                 |key: &[usize]| key.iter().map(|&at| into.field(at).name().clone()).collect_vec();
             keys.find(|(at, key)| {
-                key_name(&table, &names(key), constraints.primary == Some(*at)) == wanted
+                let given = constraints.key_names.get(*at as usize).cloned().flatten();
+                let is_primary = constraints.primary == Some(*at);
+                given.unwrap_or_else(|| key_name(&table, &names(key), is_primary)) == wanted
             })
             .ok_or_else(|| {
                 let message =

@@ -5,14 +5,6 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use parking_lot::Mutex;
-<<<<<<< main
-use pivotwell_planner::query::ListedFile;
-||||||| base
-use pivotwell_catalog::Table;
-use pivotwell_planner::query::ListedFile;
-=======
-use pivotwell_catalog::Table;
->>>>>>> growth
 use pivotwell_protocol::{Error, File, Result, SqlState};
 
 use crate::tables::{PinnedTable, Selection};
@@ -24,7 +16,6 @@ pub struct Listings(Mutex<HashMap<String, HashSet<u64>>>);
 impl Listings {
     /// Fails unless the scans read what they would have read at first. `all` is of the same listing.
     /// A new file matters only if it is read, and of one that is gone nobody can tell.
-<<<<<<< main
     pub(super) fn check(
         &self,
         table: &PinnedTable,
@@ -35,25 +26,10 @@ impl Listings {
             (table.columns_with_ids()?, BuildHasherDefault::<DefaultHasher>::new());
         let columns =
             columns.iter().flat_map(|it| it.fields()).enumerate().map(|it| hasher.hash_one(it));
-        let now = all.files.iter().map(fingerprint).chain(columns);
-||||||| base
-    pub(super) fn check(&self, table: &Table, scans: &[Selection], all: &Selection) -> Result<()> {
-        let (name, now) = (&table.definition.name, all.files.iter().map(fingerprint));
-=======
-    pub(super) fn check(&self, table: &Table, scans: &[Selection], all: &Selection) -> Result<()> {
-        let (name, now) = (&table.definition.name, fingerprints(all));
->>>>>>> growth
+        let now = fingerprints(all).chain(columns);
         let (now, mut first) = (HashSet::from_iter(now), self.0.lock());
-<<<<<<< main
         let then = first.entry(table.name().into()).or_insert_with(|| now.clone());
-        let mut read = scans.iter().flat_map(|scan| scan.files.iter().map(fingerprint));
-||||||| base
-        let then = first.entry(name.clone()).or_insert_with(|| now.clone());
-        let mut read = scans.iter().flat_map(|scan| scan.files.iter().map(fingerprint));
-=======
-        let then = first.entry(name.clone()).or_insert_with(|| now.clone());
         let mut read = scans.iter().flat_map(fingerprints);
->>>>>>> growth
         if then.is_subset(&now) && read.all(|file| then.contains(&file)) {
             return Ok(());
         }

@@ -12,15 +12,9 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
-<<<<<<< main
-use pivotwell_catalog::{Layout, Reading, Statistics, Table, Users, Views};
-||||||| base
-use pivotwell_catalog::{Layout, Statistics, Table, Users, Views};
-=======
 use pivotwell_catalog::{
-    Directory, DirectoryUpdate, Layout, MapUpdate, Statistics, Table, Views, conflict,
+    Directory, DirectoryUpdate, Layout, Reading, Statistics, Table, Views, conflict,
 };
->>>>>>> growth
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::{ListedFile, TableSnapshot};
@@ -56,24 +50,15 @@ pub struct TableServer {
     reader: Arc<Identity>,
     grown_before: u64,
     pinned: Vec<PinnedTable>,
-<<<<<<< main
     /// The catalog's revision before the first was pinned.
     pinned_as_of: Option<u64>,
-    /// The names that were pinned last, each with the id of the table that it had, until they are checked.
-    pinned_last: Vec<(String, Option<i64>)>,
-||||||| base
-    /// Where those begin that were pinned last.
-    pinned_last: usize,
-=======
->>>>>>> growth
     /// The names of those whose files have been selected from.
     listed: HashSet<String>,
     lists: Vec<TableSnapshot>,
     written: Option<Arc<Table>>,
     /// As of the last [`Changes`].
     views: Arc<Views>,
-    /// These two are set in a transaction that is repeatable.
-    pub promised_views: Option<Arc<Views>>,
+    /// Set in a transaction that is repeatable.
     pub listings: Option<Arc<Listings>>,
     /// What the statement loads from its client.
     pub uploaded: Vec<File>,
@@ -88,57 +73,28 @@ impl TableServer {
             reader: Arc::new(reader),
             grown_before,
             pinned,
-<<<<<<< main
             pinned_as_of: None,
-            pinned_last: Vec::new(),
-||||||| base
-            pinned_last: 0,
-=======
->>>>>>> growth
             listed: HashSet::new(),
             lists,
             written,
             views: Arc::default(),
-            promised_views: None,
             listings: None,
             uploaded: Vec::new(),
         }
     }
 
     /// It waits for the catalog.
-<<<<<<< main
     pub fn changes(&mut self, sent: &mut Sent) -> Result<Changes> {
-        let catalog = self.tables.catalog();
-        catalog.refresh()?;
-        let (views, users) = (catalog.views()?, catalog.users()?);
-||||||| base
-    pub fn changes(&self, sent: &mut Sent) -> Result<Changes> {
-        let catalog = self.tables.catalog();
-        catalog.refresh()?;
-        let (views, users) = (catalog.views()?, catalog.users()?);
-=======
-    pub fn changes(&self, sent: &mut Sent) -> Result<Changes> {
         let (views, directory) = self.views_and_directory(sent)?;
->>>>>>> growth
         let forget_tables = sent.tables.len() > MOST_TABLES_SENT;
         sent.tables.retain(|_, _| !forget_tables);
-<<<<<<< main
-        self.views = views;
-        let changed = self.promised_views.as_ref().map(|then| views::changed(then, &self.views));
-        Ok(Changes {
-            forget_views: if_new(&self.views, &mut sent.views).is_some(),
-            changed_in_transaction: changed.unwrap_or_default(),
-            users: if_new(&users, &mut sent.users),
-            forget_tables,
-        })
-||||||| base
-        let (views, users) = (if_new(&views, &mut sent.views), if_new(&users, &mut sent.users));
-        Ok(Changes { views, users, forget_tables })
-=======
-        let views = update(&mut sent.views, views, MapUpdate::between);
-        let directory =
-            update(&mut sent.directory, directory, DirectoryUpdate::between).map(Box::new);
-        Ok(Changes { views, directory, forget_tables })
+        let forget_views = !is_sent(&sent.views, &views);
+        (sent.views, self.views) = (Some(views.clone()), views);
+        let directory = (!is_sent(&sent.directory, &directory)).then(|| {
+            let before = sent.directory.replace(directory.clone());
+            Box::new(DirectoryUpdate::between(before.as_deref(), &directory))
+        });
+        Ok(Changes { forget_views, directory, forget_tables })
     }
 
     /// The directory, with the queries of all of its views.
@@ -153,7 +109,6 @@ impl TableServer {
             }
         }
         Err(conflict("a view"))
->>>>>>> growth
     }
 
     /// It may use `link` until it returns.
@@ -169,25 +124,10 @@ impl TableServer {
             Question::PinFiles(definition) => {
                 encode(tables.pin_files(definition).await.map(|files| self.hold(files, sent)))
             }
-<<<<<<< main
-            Question::Changes => encode(self.changes(sent).map(|changes| {
-                let is_current =
-                    |(name, id): (String, _)| catalog.table(&name).map(|it| it.id) == id;
-                (changes, self.pinned_last.drain(..).all(is_current))
-            })),
-||||||| base
-            Question::Changes => encode(self.changes(sent).map(|changes| {
-                let is_current = |it: &PinnedTable| {
-                    catalog.table(it.name()).is_some_and(|now| now.id == it.table().id)
-                };
-                (changes, self.pinned[self.pinned_last..].iter().all(is_current))
-            })),
-=======
             Question::PinUploaded(definition) => {
                 encode(pin_uploaded(definition, &self.uploaded).map(|files| self.hold(files, sent)))
             }
             Question::Changes => encode(self.changes(sent)),
->>>>>>> growth
             Question::Select(scans) => encode(self.select(scans, link).await),
             Question::Grow(names) => encode(self.grow(names).await),
             Question::GrowUnlisted(mut names) => {
@@ -205,7 +145,7 @@ impl TableServer {
                     .map(|table| Ok(outline(&table, catalog.layout(&table)?)))
                     .collect::<Result<Vec<_>>>(),
             ),
-            Question::View(name) => encode(Ok(self.views.get(&name))),
+            Question::View(id) => encode(Ok(self.views.get(&id))),
             Question::ViewOutlines => encode(Ok(views::outlines(&self.views))),
             Question::SystemSchemas => encode(system::schemas(&tables).await),
             Question::SystemPage(name, filter) => {
@@ -253,15 +193,8 @@ impl TableServer {
 
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
-<<<<<<< main
         self.pinned_as_of.get_or_insert(self.tables.catalog().revision());
-||||||| base
-        self.pinned_last = self.pinned.len();
-=======
->>>>>>> growth
         let pinned = self.tables.pin_named(names).await?;
-        let ids: HashMap<_, _> = pinned.iter().map(|it| (it.name(), it.table().id)).collect();
-        self.pinned_last = names.iter().map(|it| (it.clone(), ids.get(&**it).copied())).collect();
         let pins = pinned.into_iter().map(|pinned| {
             Ok(Pin {
                 keys: self.keys_of(pinned.table())?,
@@ -384,15 +317,6 @@ fn outline(table: &Table, layout: Option<Layout>) -> Outline {
 
 fn is_sent<T>(sent: &Option<Arc<T>>, latest: &Arc<T>) -> bool {
     sent.as_ref().is_some_and(|it| Arc::ptr_eq(it, latest))
-}
-
-/// What leads from the copy that was `sent` to the `latest`, unless they are the same. The caller must send it.
-fn update<T, U>(
-    sent: &mut Option<Arc<T>>,
-    latest: Arc<T>,
-    between: fn(Option<&T>, &T) -> U,
-) -> Option<U> {
-    (!is_sent(sent, &latest)).then(|| between(sent.replace(latest.clone()).as_deref(), &latest))
 }
 
 fn if_new<T>(latest: &Arc<T>, sent: &mut Weak<T>) -> Option<Arc<T>> {

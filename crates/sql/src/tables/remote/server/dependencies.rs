@@ -28,6 +28,8 @@ impl Dependencies {
     pub fn note_question(&mut self, question: &Question) {
         let encoded = match question {
             Question::SystemSchemas => return,
+            // The same `views` give the same answer.
+            Question::View(_) => return,
             Question::Pin(_)
             | Question::Changes
             | Question::Grow(_)
