@@ -212,7 +212,7 @@ impl Session {
             activity,
             account,
             _connection,
-            admission: engine.logins.admission(),
+            admission: engine.logins.admission(&identity),
             temporary_schema: engine.temporary_schemas.reserve(engine.peers.own_id()),
             engine,
             identity,
@@ -407,7 +407,8 @@ impl Session {
         if self.has_effects {
             outcome = outcome.map_err(Error::after_effect);
             // It is too late for a cancel or a timeout to fail the rows that report on it.
-            if matches!(outcome, Ok(Outcome::Rows(_))) {
+            if let Ok(Outcome::Rows(answer)) = &mut outcome {
+                answer.note_effect();
                 self.end_statement();
             }
         }

@@ -35,6 +35,8 @@ pub struct Answer {
     origin: Option<Origin>,
     /// That of the statement which reads it.
     interrupt: Interrupt,
+    /// Its statement has committed or acted, as one with `RETURNING` may have.
+    follows_effect: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -116,6 +118,7 @@ impl Answer {
             turn: None,
             origin: None,
             interrupt,
+            follows_effect: false,
         }
     }
 
@@ -146,6 +149,7 @@ impl Answer {
             turn: None,
             origin: None,
             interrupt,
+            follows_effect: false,
         }
     }
 
@@ -175,6 +179,15 @@ impl Answer {
         self.origin = origin;
     }
 
+    pub(super) fn note_effect(&mut self) {
+        self.follows_effect = true;
+    }
+
+    /// What its client is to be told of an `error` in delivering it.
+    pub fn as_told(&self, error: Error) -> Error {
+        if self.follows_effect { error.after_effect() } else { error }
+    }
+
     /// Computes all of its rows now, so that no error of its query comes later. They wait in the
     /// `spool`, and may take so much `room`. No other coordinator can go on with the new answer.
     pub(super) async fn computed<Checking: Future<Output = Result<()>>>(
@@ -183,9 +196,6 @@ impl Answer {
         room: Bytes,
         check: impl Fn(RecordBatch) -> Checking,
     ) -> Result<Self> {
-        if matches!(self.verb, Verb::Change(_)) {
-            return Ok(self);
-        }
         let mut whole = WholeAnswer::new(spool);
         let computing = async {
             while let Some(batch) = self.next(u64::MAX).await? {
@@ -202,7 +212,8 @@ impl Answer {
         match computing.await {
             Ok(batches) => {
                 let source = Source::Coordinator(batches, LateRecord::default());
-                Ok(Self::new(Verb::Select, self.schema, source, None, self.interrupt))
+                let verb = if matches!(self.verb, Verb::Change(_)) { self.verb } else { Verb::Select };
+                Ok(Self::new(verb, self.schema, source, None, self.interrupt))
             }
             Err(error) => {
                 self.fail(&error).await;
@@ -294,7 +305,7 @@ impl Answer {
         reader.end(Ok(()), &self.interrupt).await;
         let State::Ended(Err(error)) = &reader.state else { return Ok(()) };
         self.origin.as_ref().inspect(|origin| origin.fail());
-        Err(error.clone())
+        Err(self.as_told(error.clone()))
     }
 
     /// Like [`Self::next`], for a caller that takes rows before it has sent the earlier ones. The
@@ -328,7 +339,7 @@ impl Answer {
             reader.current = Some(batch.slice(batch.num_rows() - 1, 1));
             reader.owed = if is_latest { *remaining } else { reader.owed };
         }
-        batch
+        batch.map_err(|error| self.as_told(error))
     }
 
     /// Fails the transaction in which it began. But drivers cancel an answer of which they have

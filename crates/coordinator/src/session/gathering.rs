@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use parking_lot::Mutex;
-use pivotwell_catalog::{Catalog, Change, Layout, Scope, Table, is_conflict, not_gathered};
+use pivotwell_catalog::{AsOf, Author, Catalog, Change, Layout, Scope, Table, is_conflict, not_gathered};
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 use tokio::sync::oneshot;
 
@@ -46,7 +46,7 @@ pub(super) struct ComputedRows {
 struct Member {
     rows: RecordBatch,
     user: String,
-    transaction: (Catalog, Option<Term>),
+    transaction: (Catalog, Option<Author>, Option<Term>),
     /// Set by whoever is first: its session to withdraw it, or the task to commit it.
     is_decided: Arc<AtomicBool>,
     outcome: oneshot::Sender<Result<()>>,
@@ -77,12 +77,13 @@ impl Session {
     pub(super) async fn commit_gathered(
         &self,
         computed: ComputedRows,
+        author: Option<Author>,
         term: Option<Term>,
     ) -> Result<()> {
         let ComputedRows { table, layout, rows } = computed;
         let ((outcome, mut ended), is_decided) = (oneshot::channel(), Arc::<AtomicBool>::default());
         let (user, transaction) =
-            (self.identity.name.clone(), (self.tables().catalog().clone(), term));
+            (self.identity.name.clone(), (self.tables().catalog().clone(), author, term));
         let member = Member { rows, user, transaction, is_decided: is_decided.clone(), outcome };
         match self.engine.gathering.queues.lock().entry(table.id) {
             Entry::Occupied(queue) => queue.into_mut().push(member),
@@ -129,20 +130,20 @@ impl Engine {
         let mut writer = self.own_writer(tables.clone(), &text, Interrupt::default()).await?;
         // Admission must not queue it behind compactions.
         writer.user.clone_from(&group[0].user);
-        let revision = catalog.revision();
+        let as_of = AsOf { revision: catalog.revision(), ..AsOf::default() };
         let planning = self.threads.finish(async move {
             let rows =
                 concat_batches(batches[0].schema_ref(), &batches).map_err(Error::internal)?;
             let rows = tables.gathered_rows(table.clone(), layout.clone(), rows).await?;
             Ok(Some(Writing::of_rows(Change::Append(table), layout, rows)))
         });
-        let staged = writer.run_as_of(revision, planning.await).await;
+        let staged = writer.run_as_of(as_of, planning.await).await;
         let Staged { write, unrecorded, .. } = staged.map_err(|_| not_gathered())?;
         let mut committing = self.storage.committing(catalog, Vec::from_iter(write));
         committing.gathered = group.iter().map(|member| member.transaction.clone()).collect();
         let outcome = match group.iter().any(|member| member.is_decided.swap(true, AcqRel)) {
             true => Err(not_gathered()),
-            false => committing.commit(Some(unrecorded.record.owned.term)).await,
+            false => committing.commit(None, Some(unrecorded.record.owned.term)).await,
         };
         let error = outcome.clone().err();
         tokio::spawn(async move { unrecorded.record(error.as_ref()).await });

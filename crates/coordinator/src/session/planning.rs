@@ -187,7 +187,7 @@ impl Planning {
         };
         let Some(hit) = hit else { return self.lower_then(Receiver::Client, submit).await };
         let engine = self.engine.clone();
-        let core = engine.sandboxes.cores.take(&self.inputs.viewer.identity.name).await?;
+        let core = engine.sandboxes.core(&self.inputs.viewer.identity.name).await?;
         let binding = engine.threads.run(async move {
             let reader = self.inputs.viewer.identity.clone();
             let mut tables = TableServer::new(self.tables.clone(), reader);
@@ -324,7 +324,6 @@ impl Planning {
             self.tables.clone(),
             &self.inputs.viewer.identity,
         );
-        conversation.tables.promised_views = self.snapshot.as_ref().map(|it| it.views());
         conversation.tables.listings.clone_from(&self.listings);
         conversation.tables.uploaded = self.inputs.statement.uploaded_files();
         Conversation { planning: Some(self), ..conversation }
@@ -352,7 +351,6 @@ impl Conversation {
     ) -> Result<U> {
         let (engine, occupant) = (self.engine.clone(), self.occupant.clone());
         let turn = engine.sandboxes.turn(occupant.user()).await?;
-        let core = engine.sandboxes.cores.take(occupant.user()).await?;
         let _kill = KillOnDrop(occupant.clone());
         let conversing = async move {
             let encoded =
@@ -360,7 +358,7 @@ impl Conversation {
             let encoded = encoded.ok_or_else(|| occupant.reason().unwrap_or_else(abandoned))??;
             finish(decode(&encoded)?, &self.tables)
         };
-        core.spend_on(engine.threads.finish(conversing)).await
+        engine.threads.finish(conversing).await
     }
 
     /// Runs a query. Once it is heavy it is in the history, where it can be seen and cancelled.

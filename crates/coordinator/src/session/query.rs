@@ -136,7 +136,8 @@ impl Session {
         parameters: Vec<Parameter>,
         recoverable: bool,
     ) -> Result<(SchemaRef, Source, Option<Record>)> {
-        let is_tied = !self.tries_others || self.in_transaction();
+        // A gateway takes an open transaction along.
+        let is_tied = !self.can_move_query() && (!self.tries_others || self.in_transaction());
         if recoverable && !is_tied && statement.place() == Some(Place::Cluster) {
             self.engine.peers.check_fitness()?;
         }
@@ -222,6 +223,7 @@ impl Session {
             cursors: self.cursors.keys().cloned().collect(),
             times: self.start_times(),
             shows_zeros,
+            promised_views: self.snapshot().map(|snapshot| snapshot.views()),
             assignments: Arc::default(),
         };
         Planning {

@@ -322,7 +322,8 @@ impl Request {
             }
             user => user,
         };
-        let resolver = Resolver::new(&self.host.tables, &reader)?;
+        let resolver =
+            Resolver::new(&self.host.tables, &reader, self.viewer.promised_views.as_ref())?;
         resolver.target.set(self.target);
         let (mut views, full_names) = resolver.run(&mut query)?;
         if let Some(id) = self.statement.may_read

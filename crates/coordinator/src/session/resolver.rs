@@ -12,7 +12,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::Query;
 use pivotwell_catalog::{
     Directory, FullNames, Need, Principal, Privilege, QualifiedName, RelationEntry, RelationKind,
-    ViewLinks, Views, WrittenName, conflict,
+    ViewLinks, WrittenName, conflict,
 };
 use pivotwell_dialect::{Found, Meaning, ReadColumn, Relations, StoredView, UsedRelations};
 use pivotwell_protocol::{Error, Result};
@@ -26,7 +26,7 @@ pub type ViewVersions = BTreeMap<String, String>;
 
 pub struct Resolver<'a> {
     directory: Arc<Directory>,
-    views: Arc<Views>,
+    tables: &'a RemoteTables,
     reader: &'a Principal,
     /// What views must still be, in a transaction that is repeatable.
     promised: Option<&'a ViewVersions>,
@@ -41,13 +41,13 @@ pub struct Resolver<'a> {
 impl<'a> Resolver<'a> {
     /// By the directory that the coordinator has sent last.
     pub fn new(
-        tables: &RemoteTables,
+        tables: &'a RemoteTables,
         reader: &'a Principal,
         promised: Option<&'a ViewVersions>,
     ) -> Result<Self> {
-        let (directory, views, (full_names, outermost, target)) =
-            (tables.directory()?, tables.views()?, Default::default());
-        Ok(Self { directory, views, reader, promised, full_names, outermost, target })
+        let (directory, (full_names, outermost, target)) =
+            (tables.directory()?, Default::default());
+        Ok(Self { directory, tables, reader, promised, full_names, outermost, target })
     }
 
     /// Also returns what the names in the query itself mean.
@@ -100,11 +100,13 @@ impl<'a> Resolver<'a> {
 
     fn stored_view(&self, links: &ViewLinks) -> Result<StoredView> {
         let view =
-            self.views.get(&links.body).ok_or_else(|| Error::internal("a view has no query"))?;
+            self.tables.view(&links.body)?.ok_or_else(|| Error::internal("a view has no query"))?;
+        view.check_readable()?;
         let reads = view.reads.iter().filter_map(|(then, columns)| {
             let now = self.directory.name_of(self.directory.referenced(links, then)?);
-            let column = |(name, _): &(String, _)| ReadColumn {
+            let column = |(name, data_type): &(String, String)| ReadColumn {
                 then: name.clone(),
+                type_then: data_type.clone(),
                 now: links.column_now(then, name),
             };
             Some((now.to_string(), columns.iter().map(column).collect()))

@@ -356,7 +356,12 @@ impl Session {
         self.movable.iter_mut().for_each(|it| it.has_committed = true);
         failure.map_or(Ok(()), Err)?;
         Ok(match returned {
-            Some(rows) => Outcome::Rows(self.restore_answer(rows, &mut Default::default()).await?),
+            Some(rows) => {
+                let restored = self.restore_answer(rows, &mut Default::default()).await;
+                let mut answer = restored.map_err(Error::after_effect)?;
+                answer.note_effect();
+                Outcome::Rows(answer)
+            }
             None => Outcome::Done(Done { notice, ..Done::tagged(tag) }),
         })
     }

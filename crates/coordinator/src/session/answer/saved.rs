@@ -186,6 +186,7 @@ impl Session {
             turn,
             origin: None,
             interrupt: self.interrupt.clone(),
+            follows_effect: false,
         })
     }
 

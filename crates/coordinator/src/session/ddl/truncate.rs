@@ -37,7 +37,7 @@ pub fn run(tables: &[WrittenName], context: &Context) -> Result<Notice> {
             change,
             Vec::new(),
             move |none| grown(none, &schema, &[], Default::default()),
-            (Vec::new(), 0),
+            Default::default(),
         )?;
     }
     Ok(None)

@@ -119,18 +119,7 @@ pub fn tag(change: &UserChange) -> &'static str {
 }
 
 pub fn run(change: &UserChange, context: &Context) -> Result<Notice> {
-    let whom = match change {
-        UserChange::Create { name, .. }
-        | UserChange::Alter { name, .. }
-        | UserChange::EndToken { name, .. } => name.clone(),
-        UserChange::Set { user, .. } => user.clone().unwrap_or("ALL".into()),
-        UserChange::Drop { names, .. } | UserChange::ReadAll { users: names, .. } => {
-            names.join(", ")
-        }
-    };
-    context.tables.catalog().change_users(change)?;
-    tracing::info!(by = context.who.name, statement = tag(change), users = whom, "users changed");
-    Ok(None)
+    context.tables.catalog().change_users(change).map(|()| None)
 }
 
 #[cfg(test)]

@@ -5,8 +5,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use chrono::{DateTime, Utc};
+use pivotwell_catalog::QueryReads;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 use super::{Control, Kind, Mark, Savepoint};
 use crate::session::statement::Command;
@@ -29,6 +31,8 @@ pub struct SavedTransaction {
     began: DateTime<Utc>,
     has_failed: bool,
     has_read: bool,
+    /// So that it drops no row that its queries have missed, wherever they ran.
+    query_reads: QueryReads,
     on_commit: SavedVariables,
     start: SavedMark,
     /// Each with its name and its number.
@@ -64,6 +68,7 @@ impl Session {
             began: open.times.transaction,
             has_failed: open.failed.load(Relaxed),
             has_read: open.has_read,
+            query_reads: open.tables.catalog().query_reads(),
             on_commit: open.on_commit.saved(),
             start: (&open.start).into(),
             savepoints: savepoints
@@ -83,8 +88,11 @@ impl Session {
             cursors: it.cursors,
             ..self.mark()
         };
+        let mut undone = CancellationToken::new();
         let savepoints = saved.savepoints.into_iter().map(|(name, number, saved)| {
+            undone = undone.child_token();
             Ok(Savepoint {
+                undone: undone.clone(),
                 _charge: self.charge_prepared(name.len())?,
                 name,
                 number,
@@ -96,6 +104,7 @@ impl Session {
         if let Some(open) = &mut self.transaction {
             open.kind = if saved.is_block { Kind::Block } else { Kind::Implicit };
             open.failed.store(saved.has_failed, Relaxed);
+            open.tables.catalog().set_query_reads(saved.query_reads);
             (open.loss, open.times.transaction, open.has_read) =
                 (saved.loss, saved.began, saved.has_read);
             (open.on_commit, open.start, open.savepoints) = (saved.on_commit.0, start, savepoints);
