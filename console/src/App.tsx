@@ -61,19 +61,12 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
     mutationFn: () => post("logout"),
     onSuccess: announceLogout,
   });
-<<<<<<< main
-  const { workers_active: active, workers_silent: silent, workers_lost: lost } = overview;
-  const health = !reachable || active === 0 ? "bad" : silent + lost.length > 0 ? "warn" : "good";
-||||||| base
-  const { workers_active: active, workers_silent: silent } = overview;
-  const health = !reachable || active === 0 ? "bad" : silent > 0 ? "warn" : "good";
-=======
-  const active = overview.workers_active;
-  const troubles = Object.entries(overview.workers_in_trouble);
+  const { workers_active: active, workers_in_trouble, workers_lost: lost } = overview;
+  const troubles = Object.entries({ ...workers_in_trouble, lost: lost.length }).filter(
+    ([, count]) => count > 0,
+  );
   const health = !reachable || active === 0 ? "bad" : troubles.length > 0 ? "warn" : "good";
->>>>>>> growth
   return (
-<<<<<<< main
     <>
       <header className="top">
         <Link href="/" className="brand" title={`Version ${overview.version}`}>
@@ -89,8 +82,7 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
         </nav>
         <Link href="/workers" className={`health ${health}`}>
           {reachable ? plural(active, "worker") : "The coordinator cannot be reached"}
-          {reachable && silent > 0 && `, ${exact(silent)} silent`}
-          {reachable && lost.length > 0 && `, ${exact(lost.length)} lost`}
+          {reachable && troubles.map(([state, count]) => `, ${exact(count)} ${state}`)}
         </Link>
         {!overview.open && (
           <>
@@ -106,55 +98,6 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
           message="The logout failed, so you may still be logged in. Try again."
           cause={logOut.error}
         />
-||||||| base
-    <header className="top">
-      <Link href="/" className="brand" title={`Version ${overview.version}`}>
-        <img src="/icon.svg" alt="" />
-        Pivotwell
-      </Link>
-      <nav>
-        {Object.entries(PAGES).map(([name, path]) => (
-          <Link key={path} href={path} aria-current={path === here ? "page" : undefined}>
-            {name}
-          </Link>
-        ))}
-      </nav>
-      <Link href="/workers" className={`health ${health}`}>
-        {reachable ? plural(active, "worker") : "The coordinator cannot be reached"}
-        {reachable && silent > 0 && `, ${exact(silent)} silent`}
-      </Link>
-      {!overview.open && (
-        <>
-          <span className="muted">{overview.user}</span>
-          <button type="button" onClick={() => logOut.mutate()}>
-            Log out
-          </button>
-        </>
-=======
-    <header className="top">
-      <Link href="/" className="brand" title={`Version ${overview.version}`}>
-        <img src="/icon.svg" alt="" />
-        Pivotwell
-      </Link>
-      <nav>
-        {Object.entries(PAGES).map(([name, path]) => (
-          <Link key={path} href={path} aria-current={path === here ? "page" : undefined}>
-            {name}
-          </Link>
-        ))}
-      </nav>
-      <Link href="/workers" className={`health ${health}`}>
-        {reachable ? plural(active, "worker") : "The coordinator cannot be reached"}
-        {reachable && troubles.map(([state, count]) => `, ${exact(count)} ${state}`)}
-      </Link>
-      {!overview.open && (
-        <>
-          <span className="muted">{overview.user}</span>
-          <button type="button" onClick={() => logOut.mutate()}>
-            Log out
-          </button>
-        </>
->>>>>>> growth
       )}
     </>
   );

@@ -31,18 +31,8 @@ async function request(path: string, init?: RequestInit): Promise<Response> {
   return response;
 }
 
-<<<<<<< main
 export const get = async <T>(path: string, signal = timeout()): Promise<T> =>
   (await request(path, { signal })).json();
-||||||| base
-export const get = async <T>(path: string): Promise<T> => (await request(path)).json();
-=======
-/** A paused coordinator accepts connections, and only a time limit shows that it is away. */
-const LONGEST_READ_MS = 8000;
-
-export const get = async <T>(path: string): Promise<T> =>
-  (await request(path, { signal: AbortSignal.timeout(LONGEST_READ_MS) })).json();
->>>>>>> growth
 
 export const post = (path: string, body: object = {}, signal: AbortSignal | null = timeout()) =>
   request(path, {

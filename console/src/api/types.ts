@@ -10,16 +10,10 @@ export interface Overview {
   open: boolean;
   version: string;
   workers_active: number;
-<<<<<<< main
-  workers_silent: number;
-  /** The names of those that went without a drain, and are neither back nor retired. */
-  workers_lost: string[];
-||||||| base
-  workers_silent: number;
-=======
   /** How many are in each state that needs an operator. */
   workers_in_trouble: Record<string, number>;
->>>>>>> growth
+  /** The names of those that went without a drain, and are neither back nor retired. */
+  workers_lost: string[];
 }
 
 export type QueryState = "queued" | "running" | "finished" | "failed" | "cancelled";

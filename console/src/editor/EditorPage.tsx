@@ -3,16 +3,8 @@ import { useEffect, useEffectEvent, useRef, useState } from "react";
 import { cache } from "../api/hooks";
 import { Answer } from "./Answer";
 import { chosenText, createEditor, pointAt, teachSchema } from "./codemirror";
-<<<<<<< main
-import { namespaceOf, SchemaTree, useSchema } from "./Schema";
-import { abandonScript, cancelScript, runScript, useScript } from "./script";
-||||||| base
-import { namespaceOf, SchemaTree, useSchema } from "./Schema";
-import { useScript } from "./useScript";
-=======
 import { columnsOf, namespaceOf, SchemaTree, useSchema } from "./Schema";
-import { cancel, run, useScript } from "./useScript";
->>>>>>> growth
+import { abandonScript, cancelScript, runScript, useScript } from "./script";
 
 const SHORTCUT = navigator.userAgent.includes("Mac") ? "⌘ Enter" : "Ctrl Enter";
 

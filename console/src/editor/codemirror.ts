@@ -8,13 +8,7 @@ import { Compartment, Prec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import { basicSetup } from "codemirror";
-<<<<<<< main
 import { openDraft, saveDraft } from "./draft";
-||||||| base
-import { loadDraft, saveDraft } from "./draft";
-=======
-import { loadDraft, saveDraft, takeOffer } from "./draft";
->>>>>>> growth
 
 const language = new Compartment();
 
@@ -51,14 +45,8 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
       return true;
     },
   });
-<<<<<<< main
   const draft = openDraft();
   return new EditorView({
-||||||| base
-  return new EditorView({
-=======
-  const view = new EditorView({
->>>>>>> growth
     parent,
     root: parent,
     ...draft,
@@ -75,10 +63,6 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
       EditorView.updateListener.of((it) => it.docChanged && saveDraft(it.state.doc.toString())),
     ],
   });
-  const insert = takeOffer();
-  if (insert !== undefined)
-    view.dispatch({ changes: { from: 0, to: view.state.doc.length, insert } });
-  return view;
 }
 
 /** Completes the names of these tables and their columns, and `columns` without a table. */

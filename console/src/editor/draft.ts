@@ -19,7 +19,6 @@ export function openDraft() {
   return opened;
 }
 
-<<<<<<< main
 export function saveDraft(sql: string) {
   draft = sql;
   try {
@@ -47,24 +46,6 @@ export function forgetDraft() {
   [draft, selection] = [FIRST, undefined];
   unstoreDraft();
 }
-||||||| base
-export const forgetDraft = () => sessionStorage.removeItem(KEY);
-=======
-let offered: string | undefined;
-
-/** Has the next editor replace the draft, in a way that can be undone. */
-export function offerDraft(sql: string) {
-  offered = sql;
-}
-
-export function takeOffer(): string | undefined {
-  const sql = offered;
-  offered = undefined;
-  return sql;
-}
-
-export const forgetDraft = () => sessionStorage.removeItem(KEY);
->>>>>>> growth
 
 /** Deletes the draft, unless it is that of `account`. */
 export function claimDraft(account: string) {

@@ -1,13 +1,7 @@
 import { memo, useDeferredValue, useState } from "react";
 import { Link, useSearchParams } from "wouter";
 import { problemOf } from "../api/client";
-<<<<<<< main
 import { isActive, useQueryList, useUnlistedQuery } from "../api/hooks";
-||||||| base
-import { isActive, useQueryList } from "../api/hooks";
-=======
-import { isActive, useQueryDetail, useQueryList } from "../api/hooks";
->>>>>>> growth
 import type { Query } from "../api/types";
 import { bytes, count, duration, exact, moment, plural } from "../format";
 import { Choice, Search } from "../parts/Controls";
@@ -93,39 +87,18 @@ function QueryTable({ queries }: { queries: Query[] }) {
         </tr>
       </thead>
       <tbody>
-<<<<<<< main
         {(held ?? queries).map((query) => (
           <CurrentRow key={query.id} held={query} listed={latest.get(query.id)} />
         ))}
-||||||| base
-        {shown.map((query) => (
-          <QueryRow key={query.id} query={query} />
-        ))}
-=======
-        {shown.map((query) =>
-          latest.has(query.id) || !isActive(query) ? (
-            <QueryRow key={query.id} query={query} />
-          ) : (
-            <HeldRow key={query.id} query={query} />
-          ),
-        )}
->>>>>>> growth
       </tbody>
     </table>
   );
 }
 
-<<<<<<< main
 /** A query that ends may leave the list while its row is held in place. */
 function CurrentRow({ held, listed }: { held: Query; listed?: Query }) {
   const { data: unlisted } = useUnlistedQuery(held.id, !listed && isActive(held));
   return <QueryRow query={listed ?? unlisted ?? held} />;
-||||||| base
-=======
-/** A row that only the pointer keeps in the list, which no longer tells how its query ended. */
-function HeldRow({ query }: { query: Query }) {
-  return <QueryRow query={useQueryDetail(query.id).data?.query ?? query} />;
->>>>>>> growth
 }
 
 const QueryRow = memo(({ query }: { query: Query }) => (

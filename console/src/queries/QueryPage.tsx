@@ -2,13 +2,7 @@ import { useLocation } from "wouter";
 import { problemOf } from "../api/client";
 import { useQueryDetail } from "../api/hooks";
 import type { Query } from "../api/types";
-<<<<<<< main
 import { addToDraft } from "../editor/draft";
-||||||| base
-import { saveDraft } from "../editor/draft";
-=======
-import { offerDraft } from "../editor/draft";
->>>>>>> growth
 import { bytes, duration, exact, moment } from "../format";
 import { Figures } from "../parts/Controls";
 import { ProblemNote } from "../parts/Notes";
@@ -62,13 +56,7 @@ export function QueryPage({ id }: { id: number }) {
 function Heading({ query }: { query: Query }) {
   const [, navigate] = useLocation();
   const edit = () => {
-<<<<<<< main
     addToDraft(query.sql);
-||||||| base
-    saveDraft(query.sql);
-=======
-    offerDraft(query.sql);
->>>>>>> growth
     navigate("/editor");
   };
   return (

@@ -35,13 +35,7 @@ interface Statistics {
 export function TablesPage() {
   const { data: tables, error } = useSelect<Statistics>(STATISTICS, 5000);
   const [search, setSearch] = useState("");
-<<<<<<< main
   const found = tables?.filter((table) => matches(table.name, search));
-||||||| base
-  const found = tables?.filter((table) => table.name.includes(search));
-=======
-  const found = tables?.filter((table) => table.name.toLowerCase().includes(search.toLowerCase()));
->>>>>>> growth
   return (
     <main>
       <div className="heading">

@@ -1,18 +1,8 @@
 import { useMemo, useState } from "react";
 import { problemOf } from "../api/client";
-<<<<<<< main
 import { useOverview, useSelect } from "../api/hooks";
-import { bytes, exact, percent } from "../format";
-import { Choice, Figures, Meter, matches, Search } from "../parts/Controls";
-||||||| base
-import { useSelect } from "../api/hooks";
-import { bytes, exact, percent } from "../format";
-import { Choice, Figures, Meter, Search } from "../parts/Controls";
-=======
-import { useSelect } from "../api/hooks";
 import { bytes, exact, moment, percent } from "../format";
-import { Choice, Figures, Meter, Search } from "../parts/Controls";
->>>>>>> growth
+import { Choice, Figures, Meter, matches, Search } from "../parts/Controls";
 import { Empty, ProblemNote } from "../parts/Notes";
 import { WorkerMap } from "./WorkerMap";
 import { byName, memoryShare, peakShare, slotShare, type Worker } from "./worker";
@@ -55,7 +45,7 @@ export function WorkersPage() {
       )}
       {workers && workers.length > 0 && (
         <>
-          <Totals workers={workers} lost={lost.length} />
+          <Totals workers={workers} lost={lost} />
           {workers.length > FEW && <WorkerMap workers={workers} />}
           <WorkerList workers={workers} />
         </>
@@ -64,7 +54,7 @@ export function WorkersPage() {
   );
 }
 
-function Totals({ workers, lost }: { workers: Worker[]; lost: number }) {
+function Totals({ workers, lost }: { workers: Worker[]; lost: string[] }) {
   const active = workers.filter((worker) => worker.state === "active");
   const sum = (of: (worker: Worker) => number) => active.reduce((all, it) => all + of(it), 0);
   const outOf = (part: string, whole: string) => (
@@ -73,7 +63,10 @@ function Totals({ workers, lost }: { workers: Worker[]; lost: number }) {
     </>
   );
   const figures = {
-    Active: outOf(exact(active.length), exact(workers.length + lost)),
+    Active: outOf(
+      exact(active.length),
+      exact(new Set([...workers.map((it) => it.name), ...lost]).size),
+    ),
     "Tasks running": outOf(
       exact(sum((it) => it.running_tasks)),
       `${exact(sum((it) => it.slots))} slots`,
