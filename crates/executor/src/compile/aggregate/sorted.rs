@@ -45,8 +45,7 @@ use crate::compile::{guard, wide_sort};
 
 /// The stage's own batches may have been made tiny for its rows of states.
 const MOST_BATCH_ROWS: usize = 8192;
-/// DataFusion's merge looks at every batch of its input for each batch that it gives. With fewer
-/// rows in each, as when one head holds a sketch, the sort that counts bytes is faster.
+/// DataFusion does not reckon with what a batch costs beyond its bytes, which outweighs so few rows.
 const FEWEST_BATCH_ROWS: usize = 256;
 const HEAD: u32 = 0;
 
@@ -62,6 +61,13 @@ pub(super) fn merge(
         shape.clone().run(input, context).try_flatten_stream().boxed()
     });
     Ok(exec.with_schema(output).into_plan())
+}
+
+/// Whether the sort that counts bytes is faster than DataFusion's, whose merge looks at every batch of
+/// its input for each batch that it gives. That is quadratic once there are more batches than each has
+/// rows, as when one head holds a sketch and so makes all batches short.
+fn has_too_many_batches(rows: usize, batch_rows: usize) -> bool {
+    batch_rows < FEWEST_BATCH_ROWS || rows / batch_rows > batch_rows
 }
 
 struct Shape {
@@ -123,12 +129,13 @@ impl Shape {
     ) -> Result<Batches> {
         // The sort counts its batches in rows, so the widest must be known before it starts.
         let mut spilled_rows = SpilledRows::new(self.parts.clone(), &context);
-        let (mut widest, mut pace) = (0, Pace::new());
+        let (mut widest, mut rows, mut pace) = (0, 0, Pace::new());
         // A tiny batch takes many times the memory of its rows, and nobody reserves that.
         let mut short = Coalescer::new(MOST_BATCH_ROWS, size::batch_limit() / 4);
         while let Some(states) = input.try_next().await? {
             self.take_apart(&states, |parts| {
                 widest = widest.max(widest_row(&parts));
+                rows += parts.num_rows();
                 short.push(parts)?.map_or(Ok(()), |parts| spilled_rows.push(parts))
             })?;
             pace.tick().await;
@@ -139,7 +146,7 @@ impl Shape {
         let options = context.session_config().clone().with_batch_size(batch_rows);
         let own = TaskContext::default().with_runtime(context.runtime_env());
         let parts = feed(self.parts.clone(), spilled_rows.finish()?.read());
-        let sorted: Plan = match batch_rows < FEWEST_BATCH_ROWS {
+        let sorted: Plan = match has_too_many_batches(rows, batch_rows) {
             true => wide_sort::sorted(self.order()?, parts),
             false => Arc::new(SortExec::new(self.order()?, guard::before_sort(parts))),
         };
