@@ -76,16 +76,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How short can a lookup's way be?](lookups.md) | One task, which gives up and is run as stages if it turns out large. |
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
-<<<<<<< main
 | [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. These are the counts from before [its fix](bugs/n29-healthy-holders-were-called-slow.md). |
-| [How should recovery weigh its cost?](recovery-by-cost.md) | Suspicion starts work, and only certainty destroys it. The accounts of waiting time are a design, and not built. |
-||||||| base
-| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. It is reproduced, with counts, and not yet mended. |
-| [How should recovery weigh its cost?](recovery-by-cost.md) | One rule in place of three verdicts. It is a design, and not built. |
-=======
-| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. It is reproduced, with counts. |
 | [How should recovery weigh its cost?](recovery-by-cost.md) | Spend on doing without a worker what waiting for it has cost. Nobody is stopped, and nothing is deleted. |
->>>>>>> growth
 | [What does a broken link cost?](detours.md) | A detour through a third worker, or at last through the coordinator. Only a worker that many cannot reach is left out. |
 | [Why did statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, a write was not allowed to start over, and a last holder was not waited for. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
@@ -150,17 +142,11 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why was the build slow?](build-time.md) | Tree walks and async entry points were compiled again for each use. |
 | [Why did Ballista go?](without-ballista.md) | It supplied only an abort handle. |
 | What did the checks find? | [Runs of the checker, the fuzzers and the simulator](test-runs.md), and of [the independent check](promise-check-runs.md). |
-<<<<<<< main
-| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
+| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. The later ones double a lookup in some hiding views, and may cost another tenth. |
 | [And those since `3936fd77`?](cost-since-3936fd77.md) | A lookup takes 16% more time, and an ordered `string_agg` 27% less. |
 | [Does a record of clients under faults keep the promises?](record-of-044f2de5.md) | No row of 68,464 statements was wrong, doubled or lost. Eight of 35 runs broke a lesser promise. |
 | [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
-| [Which work is in history, and not in the product?](unreleased-work.md) | Features and speed work. |
-||||||| base
-| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
-=======
-| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. The later ones double a lookup in some hiding views, and may cost another tenth. |
+| [Which work was in history, and not in `18898b89`?](unreleased-work.md) | Features and speed work. [`uniting/`](uniting/) tells how it was brought in. |
 | [What do shorter loops in scans, joins and shuffles gain?](blocks-and-narrow-codes.md) | About 4% of the processor time. |
 | [How fast after joins in place?](speed-after-joins-in-place.md) | From 0.88 to 1.97 of the faster peer's time. |
 | [And on queries that were held out?](held-out-queries.md) | Slower than on those that we tuned to. Three others break the fifth promise. |
->>>>>>> growth

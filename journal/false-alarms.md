@@ -2,13 +2,8 @@
 
 **The problem.** On 512 rented machines, with no fault injected, one join called 32 healthy workers slow, made 12,116 attempts again and took 144 s, where 16 machines with
 the same data on each took 20. The logs of 21 such runs had at least 3,500 detours. Recovery is to be redesigned, and that needs the same trouble on one machine, with counts to judge it by.
-<<<<<<< main
 This file is the baseline, from before [n14](bugs/n14-stalls-destroyed-work.md) and [n29](bugs/n29-healthy-holders-were-called-slow.md) were fixed.
-||||||| base
-This file is the baseline. Recovery itself has not been changed.
-=======
-This file is the baseline. [One rule of recovery, by cost](recovery-by-cost.md) says what came of it.
->>>>>>> growth
+[One rule of recovery, by cost](recovery-by-cost.md) says what came of it.
 
 ## What the test bed gained
 

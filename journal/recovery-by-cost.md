@@ -1,15 +1,5 @@
 # One rule of recovery, by cost
 
-<<<<<<< main
-**[What was built](#what-was-built) is the part that progress needs.** The rest is a design, whose numbers no run has tested.
-"Today" below is the code of `3936fd77`, before that part.
-
-||||||| base
-**This is a design. None of its steps is built, and its numbers for the rule are proposals that no run has tested.**
-What it says of today's code was read from the code.
-
-=======
->>>>>>> growth
 ## The problem
 
 A worker that was late cost far more than its lateness. [False alarms on one machine](false-alarms.md) has the baseline.
@@ -153,8 +143,8 @@ One of 2,000 seeds failed a query at its first refusal, we think on a heartbeat 
 
 ## What was built
 
-For [n14](bugs/n14-stalls-destroyed-work.md): steps 1 and 3 in a simpler form, expiring verdicts, and the cure for the quadratic walk.
-The code is `execution/suspicion.rs` and `ledger/reserves.rs` in the scheduler.
+This section tells of a simpler rule, which `18898b89` had for [n14](bugs/n14-stalls-destroyed-work.md), in the scheduler's `execution/suspicion.rs` and `ledger/reserves.rs`.
+The rule above has replaced those files, and has taken over their doubling grace. The steps that it numbers are those of the design at `3936fd77`.
 
 | Choice | Instead of | Why |
 |---|---|---|

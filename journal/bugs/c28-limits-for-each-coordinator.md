@@ -21,10 +21,4 @@ at one still counts at another.
 **Second try.** A user at their limit changed coordinator 40 times and was never refused, and a third session was refused at both. Beside a
 paused coordinator that held their other session and their one running query, a login took 3.5 s and a query ran.
 
-<<<<<<< main
 **The same for `max_spool`:** [c50](c50-max-spool-for-each-coordinator.md).
-||||||| base
-**Still open:** [c50](c50-max-spool-for-each-coordinator.md).
-=======
-**Fixed later:** [c50](c50-max-spool-for-each-coordinator.md).
->>>>>>> growth

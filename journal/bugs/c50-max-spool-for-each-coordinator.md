@@ -1,10 +1,4 @@
-<<<<<<< main
 # c50: each coordinator counted a user's `max_spool` by itself
-||||||| base
-# c50: each coordinator counts a user's `max_spool` by itself (open)
-=======
-# c50: each coordinator counts a user's `max_spool` by itself
->>>>>>> growth
 
 **How it showed.** A user whose open queries filled `max_spool` was refused another at that coordinator, and got it at a second.
 
@@ -12,21 +6,9 @@
 
 **Cause.** The coordinators' news had a user's other counts, and not this one.
 
-<<<<<<< main
 **Fix.** The news has each query's results and constants. Every coordinator ranks all of a user's unread results alike, and ends those of the chosen that are its own.
 With sums alone, each would have ended one of its own for the same excess.
-||||||| base
-**Tried.** Nothing. It was left since the limit guards one coordinator's disk, which it does.
-=======
-**Fix.** The news has each user's results and constants. Results at another coordinator count only if they are
-fewer, so the one that holds most ends some, and not all at once.
->>>>>>> growth
 
-<<<<<<< main
 **Cost.** A few bytes of news for each query.
 
-||||||| base
-**Test.** `test_c50_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
-=======
->>>>>>> growth
 **Test.** `test_c50_…` in `tests/bugs/test_remainders.py`.

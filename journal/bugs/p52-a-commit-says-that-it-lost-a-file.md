@@ -11,19 +11,8 @@ but not with this code. It breaks the promise D18.
 committing again. The second wait may also end as the workers rejoin, when its patience drops from 45 to 15 s. It is kin to
 [p41](p41-a-transaction-loses-an-earlier-file.md).
 
-<<<<<<< main
 **Fix.** With no worker at all, a file is not taken for lost, and the error is 53000. A commit is tried again if files that were out of reach have been found.
-||||||| base
-**Tried.** No fix was tried.
-=======
-**Fix.** While the coordinator has no active worker, `secure` waits for a quorum instead, and fails with 53000 without one. The holders' own time starts after that.
->>>>>>> growth
 
-<<<<<<< main
 **Cost.** None.
 
-||||||| base
-**Test.** `test_p52_…` in `tests/bugs/test_remainders.py`, which is long and expected to fail. It was run once, at `fdbcb376`, and showed the bug.
-=======
->>>>>>> growth
 **Test.** `test_p52_…` in `tests/bugs/test_remainders.py`, which is long.

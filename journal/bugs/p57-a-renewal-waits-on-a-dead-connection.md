@@ -15,9 +15,4 @@ With 3 s of quiet before the cut, the old program fails without any load. Now th
 Hurrying all threads' reads was rejected: a read that needs over 3 s would run twice, and a statement would give up a silent database sooner. So was a second thread
 for the renewal, which would keep the lease of a coordinator whose rounds are stuck.
 
-<<<<<<< main
 **Test.** `test_p57_…` in `tests/bugs/test_failover.py`.
-||||||| base
-=======
-**Test.** `test_p57_…` in `tests/bugs/test_needless_errors.py`.
->>>>>>> growth
