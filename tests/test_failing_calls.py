@@ -12,18 +12,24 @@ import socket
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import urlparse
 
+import pyarrow as pa
 import pytest
 from psycopg import errors
 
 from harness import flight, web
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from tests.bugs.test_outcomes import IN_DOUBT, SMALL, query, told
+from tests.test_gathered_inserts import CLIENTS, groups_of_several
 
 ALL = "SELECT * FROM {t}"
+THREE_ROWS = (
+    "CREATE TABLE {t} (a int PRIMARY KEY, b int); INSERT INTO {t} VALUES (1, 0), (2, 0), (3, 0)"
+)
 #: What comes before the statement, the statement, and a query that shows its effect.
 KINDS = {
     "insert": ("CREATE TABLE {t} (a int)", "INSERT INTO {t} VALUES (1), (2)", ALL),
@@ -79,7 +85,23 @@ KINDS = {
         "COPY (SELECT a + 1 AS a FROM {t}) TO '{file}'",
         ALL,
     ),
+    "update": (THREE_ROWS, "UPDATE {t} SET b = b + 1 WHERE a < 3", ALL),
+    "delete": (THREE_ROWS, "DELETE FROM {t} WHERE a < 3 RETURNING a", ALL),
+    "upsert": (
+        THREE_ROWS,
+        "INSERT INTO {t} VALUES (3, 1), (4, 1) ON CONFLICT (a) DO UPDATE SET b = {t}.b + 1",
+        ALL,
+    ),
+    "merge": (
+        THREE_ROWS,
+        "MERGE INTO {t} t USING (VALUES (1), (2), (4)) s(a) ON t.a = s.a"
+        " WHEN MATCHED AND s.a = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET b = t.b + 1"
+        " WHEN NOT MATCHED THEN INSERT VALUES (s.a, 0)",
+        ALL,
+    ),
 }
+#: Its client sends the rows, which not every way can.
+UPLOAD = ("CREATE TABLE {t} (a bigint)", "COPY {t} FROM STDIN", ALL)
 WAYS = ["simple", "extended", "block", "call", "commit()", "COMMIT", "console"]
 FAULTS = ["refused", "unsent", "unanswered", "late", "outage"]
 #: Each kind meets every way and every fault, and so does each way.
@@ -87,7 +109,8 @@ CASES = [
     (kind, way, FAULTS[(row + column) % len(FAULTS)])
     for (row, kind), (column, way) in itertools.product(enumerate(KINDS), enumerate(WAYS))
 ]
-ALWAYS_RUN = [("insert", "block"), ("view", "extended"), ("user", "console")]
+CASES += zip(["upload"] * 5, ["simple", "block", "call", "commit()", "simple"], FAULTS, strict=True)
+ALWAYS_RUN = [("insert", "block"), ("view", "extended"), ("user", "console"), ("merge", "simple")]
 REFUSAL = "DO $$ BEGIN RAISE 'no room' USING ERRCODE = '53100'; END $$"
 NUMBERS = itertools.count()
 
@@ -252,6 +275,33 @@ def through(cluster: Cluster, way: str, sql: str):
             yield pipelined if way == "extended" else partial(session.execute, text)
 
 
+@contextlib.contextmanager
+def uploading_through(cluster: Cluster, way: str, sql: str):
+    """The same for a `COPY … FROM STDIN`, in whose place Flight SQL has its ingestion."""
+
+    def copy() -> None:
+        if way == "block":
+            session.execute("BEGIN")
+        with session.cursor().copy(sql) as rows:
+            rows.write("1\n2\n")
+        if way == "block":
+            session.execute("COMMIT")
+
+    def ingest() -> None:
+        cursor.adbc_ingest(sql.split()[1], pa.table({"a": [1, 2]}), mode="append")
+        if way == "commit()":
+            it.commit()
+
+    if way in ("call", "commit()"):
+        it = flight.connect(cluster, username="ada", password="x")
+        with it, it.cursor() as cursor:
+            it.adbc_connection.set_autocommit(way == "call")
+            yield ingest
+    else:
+        with contextlib.closing(cluster.connect(user="ada", password="x")) as session:
+            yield copy
+
+
 @pytest.mark.parametrize(
     ("kind", "way", "fault"),
     [pytest.param(*it, marks=[pytest.mark.long] * (it[:2] not in ALWAYS_RUN)) for it in CASES],
@@ -263,11 +313,12 @@ def test_whichever_call_fails_the_client_is_told_the_truth(
         """What the client is told, and what there is before and after."""
         name = f"t{next(NUMBERS)}"
         first, sql, look = (
-            it.format(t=name, file=tmp_path / f"{name}.parquet") for it in KINDS[kind]
+            it.format(t=name, file=tmp_path / f"{name}.parquet") for it in KINDS.get(kind, UPLOAD)
         )
         session.execute(first)
         before = rows_of(look)
-        with through(cluster, way, sql) as run, failing:
+        sending = uploading_through if kind == "upload" else through
+        with sending(cluster, way, sql) as run, failing:
             state = told(run)
         after = rows_of(look)
         for what in f"TABLE IF EXISTS {name}, {name}b", f"VIEW {name}", f"USER {name}":
@@ -293,6 +344,34 @@ def test_whichever_call_fails_the_client_is_told_the_truth(
             states[state] += 1
         print("told:", dict(states))
         assert state is None and any(text == b"COMMIT" for _, text, _ in failed)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fault", FAULTS)
+def test_whichever_call_fails_each_gathered_insert_is_told_the_truth(cluster, link, fault):
+    def insert_some(_) -> dict:
+        with contextlib.closing(connect()) as own:
+            ready.wait()
+            keys = itertools.islice(NUMBERS, 3)
+            return {it: told(own.execute, f"INSERT INTO {name} VALUES ({it})") for it in keys}
+
+    connect = partial(cluster.connect, user="ada", password="x", prepare_threshold=None)
+    name, failed, states = f"t{next(NUMBERS)}", [], {}
+    ready = threading.Barrier(CLIENTS + 1, timeout=60)
+    with connect() as session, ThreadPoolExecutor(CLIENTS) as threads:
+        session.execute(f"CREATE TABLE {name} (a int)")
+        for _ in itertools.takewhile(lambda it: it == len(failed), itertools.count()):
+            outcomes = threads.map(insert_some, range(CLIENTS))
+            wait_until(lambda: ready.n_waiting == CLIENTS, "the logins")
+            with link.failing(fault, failed):
+                ready.wait()
+                states.update(collections.ChainMap(*outcomes))
+        found = collections.Counter(a for (a,) in session.execute(f"SELECT a FROM {name}"))
+        for key, state in states.items():
+            allowed = [0] * bool(state) + [1] * (state in (None, *IN_DOUBT))
+            assert found[key] in allowed, f"{key} gave {state}"
+        print("told:", dict(collections.Counter(states.values())))
+        assert groups_of_several(session, name) and any(text == b"COMMIT" for _, text, _ in failed)
 
 
 def test_rec31_no_lost_answer_fails_an_export_to_a_folder(cluster, link, tmp_path):

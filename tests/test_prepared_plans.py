@@ -149,3 +149,17 @@ def test_an_external_table_is_listed_at_each_run(own_cluster, admin, tmp_path):
     (folder / "a.parquet").unlink()
     pq.write_table(pa.table({"id": [*range(50)] * 2}), folder / "b.parquet")
     assert admin.execute(count.format(3)).fetchone() == (2,)
+
+
+def test_a_drop_takes_no_row_that_a_reused_plan_has_missed(own_cluster, admin):
+    with admin.transaction():
+        check_lookups(admin)
+    admin.execute("BEGIN")
+    reused = plans_reused(own_cluster.coordinator)
+    assert admin.execute(LOOKUP.format(50000)).fetchall() == []
+    assert plans_reused(own_cluster.coordinator) == reused + 1
+    with own_cluster.connect() as other:
+        other.execute("INSERT INTO t VALUES (50000, 1)")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        admin.execute("DROP TABLE t; COMMIT")
+    assert admin.execute(LOOKUP.format(50000)).fetchall() == [(50000, "w1")]

@@ -178,6 +178,55 @@ def test_sto17_nor_does_a_repetition_of_the_same_text(shared, before, after):
     assert end_around_a_change(shared, before, INSERT, f"{after}; {DROP}") == "40001"
 
 
+@pytest.mark.parametrize(
+    "after",
+    [
+        "SELECT 1 FROM t LIMIT 1",
+        "SELECT EXISTS (SELECT * FROM t)",
+        "SELECT n FROM t WHERE n = 1",
+        "SELECT * FROM t JOIN archive USING (n)",
+        "COPY (SELECT * FROM t LIMIT 1) TO 'FILES/h.csv'",
+        CURSOR,
+        f"{CURSOR}; FETCH 1 c; CLOSE c",
+        f"DECLARE c CURSOR FOR {COUNT}",
+    ],
+)
+def test_a_read_of_some_rows_does_not_stand_in_for_a_sum(shared, after):
+    before = "SELECT sum(n) FROM t"
+    assert end_around_a_change(shared, before, INSERT, f"{after}; {DROP}") == "40001"
+
+
+@pytest.mark.parametrize("after", [COUNT, "SELECT * FROM t", f"{CURSOR}; FETCH ALL c"])
+def test_a_finished_read_of_all_rows_stands_in_for_a_count(shared, after):
+    assert end_around_a_change(shared, COUNT, INSERT, f"{after}; {DROP}") is None
+
+
+@pytest.mark.parametrize(
+    "change, after",
+    [
+        (INSERT, "ALTER TABLE t RENAME TO renamed; DROP TABLE renamed"),
+        (INSERT, "TRUNCATE t"),
+        ("UPDATE t SET n = 4 WHERE n = 3", DROP),
+        ("MERGE INTO t USING (SELECT 4 AS n) s ON false WHEN NOT MATCHED THEN INSERT VALUES (4)", DROP),
+        (f"{INSERT}; ALTER TABLE t ADD COLUMN m int", DROP),
+    ],
+)
+def test_no_other_kind_of_change_hides_a_missed_row(shared, change, after):
+    assert end_around_a_change(shared, "SELECT * FROM t", change, after) == "40001"
+
+
+def test_a_table_that_was_read_under_another_name_keeps_its_missed_rows(shared):
+    cluster, _ = shared
+    with cluster.connect() as own, cluster.connect() as other:
+        other.execute("CREATE TABLE first_name AS SELECT 1 AS n")
+        own.execute("BEGIN; SELECT * FROM first_name")
+        other.execute("INSERT INTO first_name VALUES (2)")
+        other.execute("ALTER TABLE first_name RENAME TO second_name")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            own.execute("DROP TABLE second_name; COMMIT")
+        assert other.execute("SELECT count(*) FROM second_name").fetchone() == (2,)
+
+
 def test_sto14_the_last_statement_of_a_pipeline_rests_on_its_queries(shared):
     cluster, _ = shared
     with cluster.connect() as own, cluster.connect() as other:

@@ -8,6 +8,7 @@ import pytest
 from harness.cluster import Cluster, wait_until
 from tests.bugs.test_security import started
 from tests.bugs.test_storage import small_cluster
+from tests.gateway.conftest import connect
 
 
 def log_in(cluster: Cluster, user: str, password: str | None = None) -> psycopg.Connection:
@@ -74,6 +75,54 @@ def test_sec12_so_it_does_if_a_new_password_follows_at_once(cluster, between):
         assert state_of(reader, "SELECT * FROM system.workers") is None
 
 
+def test_nologin_ends_the_open_sessions_even_if_login_follows_at_once(cluster):
+    root, reader, writer = log_in(cluster, "root"), log_in(cluster, "ada"), log_in(cluster, "ada")
+    root.execute("CREATE TABLE notes (n int); GRANT INSERT ON notes TO ada")
+    writer.execute("INSERT INTO notes VALUES (1)")
+    writer.execute("BEGIN; INSERT INTO notes VALUES (2)")
+    root.execute("ALTER USER ada NOLOGIN; ALTER USER ada LOGIN")
+    assert state_of(reader, "SELECT 1") in ["28000", "no connection"]
+    assert state_of(writer, "COMMIT") in ["28000", "no connection"]
+    log_in(cluster, "ada").execute("INSERT INTO notes VALUES (3)")
+    assert sorted(root.execute("SELECT n FROM notes")) == [(1,), (3,)]
+
+
+@pytest.mark.parametrize(
+    "withdrawal, refusal",
+    [("REVOKE ALL ON notes FROM ada", "42501"), ("ALTER USER ada PASSWORD NULL", "28000")],
+)
+def test_no_kind_of_write_that_waits_commits_after_its_author_has_lost_the_right(
+    cluster, withdrawal, refusal
+):
+    """There are enough writers for the last inserts to be gathered."""
+    waiting = [
+        "UPDATE notes SET n = 10 WHERE n = 1",
+        "DELETE FROM notes WHERE n = 2",
+        "MERGE INTO notes USING (SELECT 3 AS m) s ON n = m WHEN MATCHED THEN DELETE",
+        *["INSERT INTO notes VALUES (4)"] * 9,
+    ]
+    count = "SELECT count(*) FROM system.queries WHERE user_name = 'ada' AND sql ~ 'notes'"
+    groups = "SELECT 1 FROM system.queries WHERE sql ~ 'rows of [0-9]+ inserts into notes'"
+    rights = """SELECT has_table_privilege('ada', 'notes', 'INSERT') AND has_password
+        FROM system.users WHERE name = 'ada'"""
+    with ThreadPoolExecutor(len(waiting) + 1) as pool, log_in(cluster, "root") as root:
+        root.execute("CREATE TABLE notes AS SELECT generate_series(1, 3) AS n")
+        root.execute("GRANT ALL ON notes TO ada")
+        sessions = [log_in(cluster, "ada") for _ in waiting]
+        cluster.workers[1].kill()
+        short = "SELECT 1 FROM system.tables WHERE files_under_replicated > 0"
+        wait_until(lambda: root.execute(short).fetchall(), "the worker to be missed")
+        hers = [pool.submit(state_of, *it) for it in zip(sessions, waiting, strict=True)]
+        wait_until(lambda: root.execute(count).fetchone() == (len(waiting),), "her statements")
+        withdrawing = pool.submit(state_of, log_in(cluster, "root"), withdrawal)
+        wait_until(lambda: root.execute(rights).fetchone() == (False,), "the withdrawal")
+        cluster.restart(cluster.workers[1])
+        assert withdrawing.result() is None
+        assert {it.result() for it in hers} - {"no connection"} <= {refusal}
+        assert sorted(root.execute("SELECT n FROM notes")) == [(1,), (2,), (3,)]
+        assert root.execute(groups).fetchall()
+
+
 def test_led1_a_session_cannot_take_back_a_password_that_was_replaced(cluster):
     thief, accomplice = log_in(cluster, "ada"), log_in(cluster, "ada")
     accomplice.execute("BEGIN; ALTER USER ada PASSWORD 'stolen'")
@@ -115,3 +164,29 @@ def test_sec3_an_export_is_not_published_after_a_demotion(tmp_path):
         wait_until(lambda: root.execute(demoted).fetchall(), "the demotion")
         cluster.workers[0].resume()
         assert (exporting.result(), (tmp_path / "a.csv").exists()) == ("42501", False)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_an_export_through_a_gateway_rests_on_the_role_that_its_author_has_set(tmp_path, is_revoked):
+    export = f"COPY (SELECT * FROM generate_series(1, 5)) TO '{tmp_path}/a.csv'"
+    began = "SELECT 1 FROM system.queries WHERE sql LIKE 'COPY%'"
+    is_admin = "SELECT is_admin FROM system.users WHERE name = 'admins'"
+    with (
+        ThreadPoolExecutor() as pool,
+        Cluster(tmp_path / "cluster", [tmp_path], workers=1, gateways=1) as cluster,
+    ):
+        root = cluster.connect()
+        root.execute("CREATE USER root SUPERUSER PASSWORD 'root'; CREATE USER ada PASSWORD 'ada'")
+        root = log_in(cluster, "root")
+        root.execute("CREATE ROLE admins SUPERUSER; GRANT admins TO ada")
+        ada = connect(cluster.addresses["gateway"], user="ada", password="ada")
+        ada.execute("SET ROLE admins")
+        cluster.workers[0].pause()
+        exporting = pool.submit(state_of, ada, export)
+        wait_until(lambda: root.execute(began).fetchall(), "the export")
+        if is_revoked:
+            pool.submit(state_of, log_in(cluster, "root"), "ALTER ROLE admins NOSUPERUSER")
+            wait_until(lambda: root.execute(is_admin).fetchone() == (False,), "the demotion")
+        cluster.workers[0].resume()
+        outcome = exporting.result(), (tmp_path / "a.csv").exists()
+        assert outcome == (("42501", False) if is_revoked else (None, True))

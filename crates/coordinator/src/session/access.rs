@@ -12,7 +12,7 @@ use pivotwell_protocol::{Identity, Result};
 
 use super::copy_files::LoadSource;
 use super::statement::Command;
-use super::{Session, Statement};
+use super::{Engine, Session, Statement};
 use crate::clock;
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
@@ -115,6 +115,22 @@ impl Session {
         clock::timeout(self.engine.driver.catalog_wait, trying)
             .await
             .ok_or_else(|| self.engine.catalog().away())?
+    }
+}
+
+impl Engine {
+    /// For the last moment before a `deed` that no commit checks. It goes by what has committed.
+    pub(super) async fn require_admin(&self, actor: &Actor, deed: &str) -> Result<()> {
+        let identity = self.logins.current(&actor.identity).await?;
+        if actor.role.is_none() {
+            return identity.require_admin(deed);
+        }
+        let (catalog, actor) =
+            (self.catalog().clone(), Actor { role: actor.role.clone(), ..identity.into() });
+        let asking = async move {
+            catalog.refresh().and_then(|()| catalog.directory()?.principal(&actor))
+        };
+        self.threads.run(asking).await?.require_admin(deed)
     }
 }
 

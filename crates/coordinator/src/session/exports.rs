@@ -13,12 +13,11 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
+use pivotwell_catalog::Actor;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_formats::storage::PartSizes;
 use pivotwell_formats::write::{Draft, Writer as FileWriter};
-use pivotwell_protocol::{
-    Error, File, FolderTarget, Identity, Result, Rows, SqlState, Target, Totals,
-};
+use pivotwell_protocol::{Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals};
 use pivotwell_runtime::batch::is_json;
 use pivotwell_runtime::numerics::Rounding;
 use pivotwell_snapshot::WrittenFile;
@@ -81,7 +80,7 @@ struct Exporter {
     unwanted: CancellationToken,
     verdict: Verdict,
     proof: Option<Proof>,
-    author: Identity,
+    author: Actor,
     part_sizes: PartSizes,
     /// Set if its client is behind a gateway.
     publication: Option<Publication>,
@@ -138,7 +137,7 @@ impl Session {
             unwanted,
             verdict: verdict.clone(),
             proof,
-            author: self.identity.clone(),
+            author: self.actor(),
             part_sizes,
             publication: self.publication(),
         };
@@ -254,7 +253,7 @@ impl Exporter {
         let Writer { engine, record, interrupt, .. } = &self.writer;
         let checking = async {
             record.begin_publishing().await?;
-            engine.logins.current(&self.author).await?.require_admin("write files")?;
+            engine.require_admin(&self.author, "write files").await?;
             let Some(proof) = self.proof else { return Ok(()) };
             engine.storage.check_proof(proof).await
         };

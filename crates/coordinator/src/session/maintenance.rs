@@ -52,12 +52,11 @@ impl Session {
     }
 
     pub(super) async fn accept_catalog(&self) -> Result<Answer> {
-        let (storage, logins) = (&self.engine.storage, &self.engine.logins);
+        let (storage, actor) = (&self.engine.storage, self.actor());
         loop {
             let preparing = async {
                 let acceptance = storage.prepare_acceptance().await?;
-                let user = logins.current(&self.identity).await?;
-                user.require_admin("accept the catalog").map(|()| acceptance)
+                self.engine.require_admin(&actor, "accept the catalog").await.map(|()| acceptance)
             };
             if storage.accept_catalog(self.interrupt.guard(preparing).await?).await? {
                 return self.incomplete_tables().await;
