@@ -94,7 +94,7 @@ impl Lowered {
         refuses_nul: bool,
     ) -> pivotwell_protocol::Result<Self> {
         let is_stored = matches!(target, Target::Table(_));
-        let result = self.program.write_to(target, schema, changes, refuses_nul);
+        let result = self.program.write_to(target, schema, refuses_nul, changes);
         let schema = result.map_err(to_error)?;
         self.query.filing.get_or_insert(if is_stored {
             Filing::Stored

@@ -184,16 +184,9 @@ pub fn inferred_type(parameter: &Parameter) -> Type {
     match (parameter.data_type.as_ref().map_or(Type::TEXT, postgres_type), parameter.text_type) {
         (Type::TEXT, Some(BaseType::Char)) => Type::BPCHAR,
         (Type::TEXT, Some(BaseType::Varchar)) => Type::VARCHAR,
-<<<<<<< main
         (Type::TEXT, Some(BaseType::Name)) => Type::NAME,
         (Type::TEXT, Some(BaseType::Byte)) => Type::CHAR,
         (Type::TEXT_ARRAY, Some(BaseType::Varchar)) => Type::VARCHAR_ARRAY,
-||||||| base
-=======
-        (Type::TEXT_ARRAY, Some(BaseType::Varchar)) => Type::VARCHAR_ARRAY,
-        (Type::TEXT, Some(BaseType::Name)) => Type::NAME,
-        (Type::TEXT, Some(BaseType::Byte)) => Type::CHAR,
->>>>>>> growth
         (Type::TEXT_ARRAY, Some(BaseType::Name)) => Type::NAME_ARRAY,
         (Type::TEXT_ARRAY, Some(BaseType::Char)) => Type::BPCHAR_ARRAY,
         (other, _) => other,

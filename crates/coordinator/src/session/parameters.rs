@@ -24,13 +24,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use serde::{Deserialize, Serialize};
 
-<<<<<<< main
-pub use self::inference::{StoredColumn, infer};
-||||||| base
-pub use self::inference::infer;
-=======
-pub use self::inference::{Destination, Part, infer};
->>>>>>> growth
+pub use self::inference::{Destination, Part, StoredColumn, infer};
 pub use self::modifiers::mark_open_modifiers;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,14 +120,9 @@ pub enum Purpose {
 
 pub fn bind(query: &mut ast::Query, parameters: &[Parameter], purpose: Purpose) -> Result<()> {
     frames::bind(query, parameters, purpose)?;
-<<<<<<< main
     if purpose == Purpose::Running && parameters.len() > 1 {
         keys::tell_apart(query, parameters);
     }
-||||||| base
-    let visited = query.visit(&mut Binder { parameters, names: Vec::new() });
-=======
->>>>>>> growth
     let visited = query.visit(&mut Binder { parameters, purpose, names: Vec::new() });
     visited.break_value().map_or(Ok(()), Err)
 }
@@ -183,30 +172,6 @@ impl Binder<'_> {
     }
 }
 
-<<<<<<< main
-||||||| base
-/// The dialect spells `a -> b` as `a || "->" || b` until it plans it.
-fn is_other_operator(operand: &Expr) -> bool {
-    match operand {
-        Expr::BinaryOp { right, .. } => is_other_operator(right),
-        Expr::Identifier(name) => name.quote_style.is_none() && name.value.ends_with(['>', '@']),
-        _ => false,
-    }
-}
-
-=======
-/// The dialect spells `a -> b` as `a || "->" || b` until it plans it.
-fn is_other_operator(operand: &Expr) -> bool {
-    match operand {
-        Expr::BinaryOp { right, .. } => is_other_operator(right),
-        Expr::Identifier(name) => {
-            name.quote_style.is_none() && name.value.contains(['>', '@', '?'])
-        }
-        _ => false,
-    }
-}
-
->>>>>>> growth
 impl VisitorMut for Binder<'_> {
     type Break = Error;
 

@@ -20,15 +20,9 @@ use pivotwell_dialect::{self as dialect, quote_identifier};
 use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, Result};
 
-<<<<<<< main
-||||||| base
-use super::Statement;
-=======
 use super::Statement;
 use super::resolver::is_built_in;
->>>>>>> growth
 use super::views::columns_of;
-use super::{Statement, pg_catalog};
 
 /// Begins the stored query of a view that is written for this version's names and groupings.
 pub(super) const UP_TO_DATE: &str = "/* dialect 2 */ ";
@@ -60,25 +54,6 @@ impl ViewUpgrades {
 }
 
 pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
-<<<<<<< main
-    let views = catalog.views()?;
-    let schema_of = |name: &String| match catalog.table(name) {
-        Some(table) => Some(Rules::left_out(&table.definition.schema)),
-        None => views.get(name).map(|view| view.schema.clone()),
-    };
-    let relations_of = |sql: &str| {
-        let names = dialect::relations_of_view(sql).unwrap_or_default().into_iter().unique();
-        Vec::from_iter(names.filter_map(|it| Some((schema_of(&it)?, it))))
-    };
-    for view in views.values() {
-||||||| base
-    let views = catalog.views()?;
-    let schema_of = |name: &String| match catalog.table(name) {
-        Some(table) => Some(Rules::left_out(&table.definition.schema)),
-        None => views.get(name).map(|view| view.schema.clone()),
-    };
-    for view in views.values() {
-=======
     let (directory, views) = (catalog.directory()?, catalog.views()?);
     // Only administrators had views then.
     for entry in directory.relations().filter(|it| directory.principal_of(it.owner).is_admin) {
@@ -86,6 +61,9 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         let Some(view) = views.get(&links.body).filter(|_| links.records_no_schemas()) else {
             continue;
         };
+        if view.check_readable().is_err() {
+            continue;
+        }
         let schema_of = |name: &String| {
             let relation = directory.referenced(links, &in_public(name).to_string())?;
             match &relation.kind {
@@ -94,6 +72,10 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
                     .table(&directory.name_of(relation).to_string())
                     .map(|it| Rules::left_out(&it.definition.schema)),
             }
+        };
+        let relations_of = |sql: &str| {
+            let names = dialect::relations_of_view(sql).unwrap_or_default().into_iter().unique();
+            Vec::from_iter(names.filter_map(|it| Some((schema_of(&it)?, it))))
         };
         let named = |sql: &str| {
             Vec::from_iter(
@@ -105,20 +87,13 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
             )
         };
         let is_bound = || named(&view.query).iter().all(|it| links.has_reference_to(it));
->>>>>>> growth
         let is_held_by_name = is_held_by_names_of_then(view);
-<<<<<<< main
         let is_first_upgrade = is_held_by_name || view.reads.is_empty();
         let is_read_otherwise = !view.query.starts_with(UP_TO_DATE);
+        if !is_first_upgrade && !is_bound() {
+            catalog.record_reads(&directory.name_of(entry), view, view, &named(&view.query))?;
+        }
         if !(is_first_upgrade || is_read_otherwise) {
-||||||| base
-        if !(is_held_by_name || view.reads.is_empty()) {
-=======
-        if !(is_held_by_name || view.reads.is_empty()) {
-            if !is_bound() {
-                catalog.record_reads(&directory.name_of(entry), view, view, &named(&view.query))?;
-            }
->>>>>>> growth
             continue;
         }
         let written = relations_of(&view.query);
@@ -158,14 +133,13 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         }
         query = respelled.map_or(query, |sql| format!("{UP_TO_DATE}{sql}"));
         if reads != view.reads || query != view.query {
-            let (named, upgraded) = (named(&query), View { query, reads, ..view.clone() });
+            let (named, upgraded) = (named(&query), View { query, reads, ..View::clone(view) });
             catalog.record_reads(&directory.name_of(entry), view, &upgraded, &named)?;
         }
     }
     Ok(())
 }
 
-<<<<<<< main
 fn parse(sql: &str) -> Option<Box<Query>> {
     Statement::parse_all(sql).ok()?.pop()?.query().ok()
 }
@@ -173,7 +147,7 @@ fn parse(sql: &str) -> Option<Box<Query>> {
 /// `None` if it needs no change.
 fn with_names_and_types_kept(sql: &str, reads: &Reads) -> Option<String> {
     let is_public =
-        |name: &str| reads.contains_key(name) && !pg_catalog::has(&TableReference::bare(name));
+        |name: &str| reads.contains_key(&in_public(name).to_string()) && !is_built_in(None, name);
     let written = parse(sql)?;
     let mut kept = written.clone();
     dialect::keep_names_and_types(&mut kept, &is_public);
@@ -217,11 +191,10 @@ fn held_to(view: &View, definition: &str, names: &[String]) -> String {
 fn all_named(given: Vec<Option<String>>) -> Vec<String> {
     let named = |(at, name): (usize, Option<_>)| name.unwrap_or_else(|| format!("__added {at}"));
     given.into_iter().enumerate().map(named).collect()
-||||||| base
-=======
+}
+
 fn in_public(name: &str) -> QualifiedName {
     QualifiedName::new(dialect::SCHEMA, name)
->>>>>>> growth
 }
 
 /// Only those do not say in which time zone they were written.

@@ -1,15 +1,7 @@
 //! `CREATE VIEW`, and the columns that a view has now.
 
-<<<<<<< main
-use std::collections::HashSet;
-use std::sync::{Arc, OnceLock};
-||||||| base
-use std::collections::HashSet;
-use std::sync::Arc;
-=======
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
->>>>>>> growth
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
@@ -21,32 +13,18 @@ use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_catalog::{
     Directory, Principal, RelationEntry, RelationKind, RoleId, View, WrittenName, is_temporary,
 };
-<<<<<<< main
-use pivotwell_protocol::{Error, Identity, Result, SqlState};
-use pivotwell_sql::tables::remote::{Outline, RemoteTables, ViewOutline};
-||||||| base
-use pivotwell_protocol::{Error, Identity, Result, SqlState};
-use pivotwell_sql::tables::remote::{Outline, RemoteTables};
-=======
 use pivotwell_dialect::{self as dialect, folded, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState};
-use pivotwell_sql::tables::remote::{Outline, RemoteTables};
+use pivotwell_sql::tables::remote::{Outline, RemoteTables, ViewOutline};
 use pivotwell_sql::tables::written_name;
->>>>>>> growth
 use serde::{Deserialize, Serialize};
 
 use super::resolver::Resolver;
 use super::script::Piece;
 use super::statement::Command;
 use super::utility::{query_after, syntax};
-<<<<<<< main
 use super::view_upgrade::UP_TO_DATE;
-use super::{Session, Statement, pg_catalog};
-||||||| base
-use super::{Session, Statement, pg_catalog};
-=======
 use super::{Session, Statement};
->>>>>>> growth
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct CreateView {
@@ -81,145 +59,15 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     }))))
 }
 
-<<<<<<< main
-pub fn public_name(name: &datafusion::sql::sqlparser::ast::ObjectName) -> Result<String> {
-    let public = dialect::table_name(name).filter(|(schema, _)| is_public(schema.as_deref()));
-    public.map(|(_, name)| name).ok_or_else(|| {
-        Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("{name} cannot be created or changed"))
-            .with_hint(format!("Only views in the schema \"{SCHEMA}\" can."))
-    })
-}
-
-fn is_public(schema: Option<&str>) -> bool {
-    schema.is_none_or(|schema| schema == SCHEMA)
-}
-
-/// The view of a name, if there is one.
-type FindView<'a> = &'a dyn Fn(&str) -> Result<Option<Arc<View>>>;
-
-/// Replaces the catalog's views, and these, by stand-ins.
-pub fn used_by(
-    query: &mut Query,
-    views: FindView,
-    users: &Users,
-    reader: &Identity,
-) -> Result<UsedViews> {
-    let namespace = Namespace { views, users, reader, unreadable: OnceLock::new() };
-    let used = UsedViews::of(query, &namespace);
-    namespace.unreadable.into_inner().map_or(used, Err)
-}
-
-struct Namespace<'a> {
-    views: FindView<'a>,
-    users: &'a Users,
-    reader: &'a Identity,
-    /// Of the first view that was asked for, and could not be had or decoded.
-    unreadable: OnceLock<Error>,
-}
-
-impl Relations for Namespace<'_> {
-    fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition> {
-        if let Some(query) = pg_catalog::view(schema, name) {
-            return Some(Definition::BuiltIn(query));
-        }
-        let note = |error| self.unreadable.set(error).ok();
-        let view = is_public(schema).then(|| (self.views)(name))?.map_err(note).ok()??;
-        view.check_readable().map_err(note).ok()?;
-        let View { query, schema, reads, .. } = &*view;
-        Some(Definition::Stored(StoredView {
-            query: query.clone(),
-            columns: schema.clone(),
-            reads: reads.clone(),
-        }))
-    }
-
-    fn is_readable(&self, schema: Option<&str>, name: &str) -> bool {
-        let table =
-            schema.map_or(TableReference::bare(name), |it| TableReference::partial(it, name));
-        let is_granted = is_public(schema) && self.users.may_read(self.reader, name);
-        self.reader.admin || is_granted || is_system_table(&table)
-    }
-}
-
-||||||| base
-pub fn public_name(name: &datafusion::sql::sqlparser::ast::ObjectName) -> Result<String> {
-    let public = dialect::table_name(name).filter(|(schema, _)| is_public(schema.as_deref()));
-    public.map(|(_, name)| name).ok_or_else(|| {
-        Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("{name} cannot be created or changed"))
-            .with_hint(format!("Only views in the schema \"{SCHEMA}\" can."))
-    })
-}
-
-fn is_public(schema: Option<&str>) -> bool {
-    schema.is_none_or(|schema| schema == SCHEMA)
-}
-
-/// Replaces the catalog's views, and these, by stand-ins.
-pub fn used_by(
-    query: &mut Query,
-    views: &Views,
-    users: &Users,
-    reader: &Identity,
-) -> Result<UsedViews> {
-    UsedViews::of(query, &Namespace { views, users, reader })
-}
-
-struct Namespace<'a> {
-    views: &'a Views,
-    users: &'a Users,
-    reader: &'a Identity,
-}
-
-impl Relations for Namespace<'_> {
-    fn view(&self, schema: Option<&str>, name: &str) -> Option<Definition> {
-        if let Some(query) = pg_catalog::view(schema, name) {
-            return Some(Definition::BuiltIn(query));
-        }
-        let View { query, schema, reads, .. } =
-            self.views.get(name).filter(|_| is_public(schema))?;
-        let names = |columns: &[(String, String)]| columns.iter().map(|it| it.0.clone()).collect();
-        let reads = reads.iter().map(|(name, columns)| (name.clone(), names(columns))).collect();
-        Some(Definition::Stored(StoredView {
-            query: query.clone(),
-            columns: schema.clone(),
-            reads,
-        }))
-    }
-
-    fn is_readable(&self, schema: Option<&str>, name: &str) -> bool {
-        let table =
-            schema.map_or(TableReference::bare(name), |it| TableReference::partial(it, name));
-        let is_granted = is_public(schema) && self.users.may_read(self.reader, name);
-        self.reader.admin || is_granted || is_system_table(&table)
-    }
-}
-
-=======
->>>>>>> growth
 /// As a view records them.
 pub fn columns_of(schema: &Schema) -> Vec<(String, String)> {
     schema.fields().iter().map(|it| (it.name().clone(), it.data_type().to_string())).collect()
 }
 
-<<<<<<< main
-/// The columns that `view` has now, given those of all `tables`. They are its first ones, unless a
-/// column below it has another type by now. Then it is planned against empty tables.
-pub async fn current_columns(
-    name: &str,
-    view: &ViewOutline,
-    tables: &[Outline],
-||||||| base
-/// The columns that `view` has now, given those of all `tables`. They are its first ones, unless a
-/// column below it has another type by now. Then it is planned against empty tables.
-pub async fn current_columns(
-    view: &View,
-    tables: &[Outline],
-=======
 /// By their ids, the tables that are among the `relations` or below them.
 pub fn outlines<'a>(
     relations: impl Iterator<Item = &'a RelationEntry>,
     directory: &'a Directory,
->>>>>>> growth
     catalog: &RemoteTables,
 ) -> Result<HashMap<i64, Outline>> {
     let tables = with_all_below(relations.collect(), directory)
@@ -248,39 +96,12 @@ fn with_all_below<'a>(
 /// its `body` has, unless a column below it has another type by now. Then it is planned against
 /// empty tables, in the session of `user`.
 pub async fn current_columns(
-    (view, body): (&RelationEntry, &View),
+    (view, body): (&RelationEntry, &ViewOutline),
     tables: &HashMap<i64, Outline>,
     catalog: &RemoteTables,
     user: &Principal,
 ) -> Result<SchemaRef> {
-<<<<<<< main
-    let views = catalog.view_outlines()?;
-    let (mut below, mut seen, mut read, mut has_changed) =
-        (vec![view], HashSet::new(), Vec::new(), false);
-    while let Some(view) = below.pop() {
-        for (name, then) in &view.reads {
-            let (table, inner) = (tables.iter().find(|it| it.name == *name), views.get(name));
-            let now = table.map(|it| &it.schema).or(inner.map(|it| &it.schema));
-            let now = now.map(|it| columns_of(it)).unwrap_or_default();
-            has_changed |= then.iter().any(|column| !now.contains(column));
-            if seen.insert(name) {
-                below.extend(inner);
-                read.extend(table);
-||||||| base
-    let views = catalog.views()?;
-    let (mut below, mut seen, mut read, mut has_changed) =
-        (vec![view], HashSet::new(), Vec::new(), false);
-    while let Some(view) = below.pop() {
-        for (name, then) in &view.reads {
-            let (table, inner) = (tables.iter().find(|it| it.name == *name), views.get(name));
-            let now = table.map(|it| &it.schema).or(inner.map(|it| &it.schema));
-            let now = now.map(|it| columns_of(it)).unwrap_or_default();
-            has_changed |= then.iter().any(|column| !now.contains(column));
-            if seen.insert(name) {
-                below.extend(inner);
-                read.extend(table);
-=======
-    let (directory, views) = (catalog.directory()?, catalog.views()?);
+    let (directory, views) = (catalog.directory()?, catalog.view_outlines()?);
     let columns_now = |relation: &RelationEntry| match &relation.kind {
         RelationKind::Table(id) => tables.get(id).map(|it| columns_of(&it.schema)),
         RelationKind::View(links) => views.get(&links.body).map(|it| columns_of(&it.schema)),
@@ -295,47 +116,23 @@ pub async fn current_columns(
                         directory.referenced(links, name).and_then(columns_now).unwrap_or_default();
                     has_changed |= then.iter().any(|column| !now.contains(column));
                 }
->>>>>>> growth
             }
             RelationKind::Table(id) => read.extend(tables.get(id)),
             RelationKind::Index(_) => {}
         }
     }
     let planning = async {
-<<<<<<< main
-        let state = catalog.state_for(&[])?;
-        let public = state.schema_for_ref(TableReference::bare(name)).map_err(dialect::to_error)?;
-||||||| base
-        let state = catalog.state_for(&[])?;
-        let public =
-            state.schema_for_ref(TableReference::bare(&*view.name)).map_err(dialect::to_error)?;
-=======
         let state = catalog.state_without_tables()?;
         let public =
             state.schema_for_ref(TableReference::bare(&*view.name)).map_err(dialect::to_error)?;
->>>>>>> growth
         for Outline { name, schema, .. } in read {
             let empty = Arc::new(EmptyTable::new(schema.clone()));
             public.register_table(name.clone(), empty).map_err(dialect::to_error)?;
         }
-<<<<<<< main
-        let sql = format!("SELECT * FROM {SCHEMA}.{}", quote_identifier(name));
-||||||| base
-        let sql = format!("SELECT * FROM {SCHEMA}.{}", quote_identifier(&view.name));
-=======
         let sql = format!("SELECT * FROM {}", directory.name_of(view).to_sql());
->>>>>>> growth
         let mut query = Statement::parse_all(&sql)?.remove(0).query()?;
-<<<<<<< main
-        let owner = Identity::trusted(&view.owner);
-        let used = used_by(&mut query, &|name| catalog.view(name), &*catalog.users()?, &owner)?;
-||||||| base
-        let used =
-            used_by(&mut query, &views, &*catalog.users()?, &Identity::trusted(&view.owner))?;
-=======
         let cluster = directory.principal_beside(user, RoleId::CLUSTER);
         let (used, _) = Resolver::new(catalog, &cluster, None)?.run(&mut query)?;
->>>>>>> growth
         let plan = used.seal(&state).await?.plan(&state, query).await?;
         let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         Result::<_>::Ok(plan.schema().inner().clone())
@@ -346,18 +143,8 @@ pub async fn current_columns(
 
 /// The [`View::id`] of each view, and its [`current_columns`].
 pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSchema)>> {
-<<<<<<< main
-    let (tables, mut described) = (catalog.outlines()?, Vec::new());
-    for (name, view) in catalog.view_outlines()?.iter() {
-        let columns = current_columns(name, view, &tables, catalog).await?;
-        described.push((name.clone(), SentSchema(columns)));
-||||||| base
-    let (tables, mut described) = (catalog.outlines()?, Vec::new());
-    for view in catalog.views()?.values() {
-        let columns = current_columns(view, &tables, catalog).await?;
-        described.push((view.name.clone(), SentSchema(columns)));
-=======
-    let (directory, bodies, mut described) = (catalog.directory()?, catalog.views()?, Vec::new());
+    let (directory, bodies, mut described) =
+        (catalog.directory()?, catalog.view_outlines()?, Vec::new());
     let tables = outlines(directory.relations(), &directory, catalog)?;
     let cluster = directory.principal_of(RoleId::CLUSTER);
     for view in directory.relations() {
@@ -367,7 +154,6 @@ pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSch
             let columns = current_columns((view, body), &tables, catalog, &cluster).await?;
             described.push((body.id.clone(), SentSchema(columns)));
         }
->>>>>>> growth
     }
     Ok(described)
 }
@@ -388,29 +174,11 @@ impl Session {
         let view = View::new(create.query.text.to_string(), query, schema, reads);
         let (catalog, author) = (self.tables().catalog().clone(), self.actor());
         let creating = self.engine.threads.finish(async move {
-<<<<<<< main
-            if replace {
-                let (others, new) = (catalog.views()?, Arc::new(view.clone()));
-                let find = |name: &str| {
-                    Ok(if name == new.name { Some(&new) } else { others.get(name) }.cloned())
-                };
-                used_by(&mut *held.query()?, &find, &*catalog.users()?, &author)?;
-            }
-            catalog.create_view(&view, replace)
-||||||| base
-            if replace {
-                let mut views = Arc::unwrap_or_clone(catalog.views()?);
-                views.insert(view.name.clone(), view.clone());
-                used_by(&mut *held.query()?, &views, &*catalog.users()?, &author)?;
-            }
-            catalog.create_view(&view, replace)
-=======
             // As in PostgreSQL, a view of a temporary relation is temporary too.
             let temporary = temporary || full_names.values().any(|it| is_temporary(&it.schema));
             let directory = catalog.directory()?;
             let name = directory.place(&directory.principal(&author)?, &name, temporary)?;
             catalog.create_view(name, view, full_names, replace)
->>>>>>> growth
         });
         match creating.await {
             Err(error) if !(if_not_exists && error.state == SqlState::DUPLICATE_TABLE) => {
@@ -419,46 +187,6 @@ impl Session {
             _ => Ok("CREATE VIEW"),
         }
     }
-<<<<<<< main
-
-    pub(super) async fn drop_views(
-        &self,
-        names: Vec<String>,
-        if_exists: bool,
-        dependents: Dependents,
-    ) -> Result<&'static str> {
-        let catalog = self.tables().catalog().clone();
-        let dropping = self.engine.threads.finish(async move {
-            catalog.refresh()?;
-            let views = catalog.views()?;
-            let existing: Vec<_> =
-                names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
-            let dependents = dependents.to_drop(&existing, &catalog)?;
-            catalog.drop_views(&[names, dependents].concat(), if_exists)
-        });
-        dropping.await.map(|()| "DROP VIEW")
-    }
-||||||| base
-
-    pub(super) async fn drop_views(
-        &self,
-        names: Vec<String>,
-        if_exists: bool,
-        dependents: Dependents,
-    ) -> Result<&'static str> {
-        let catalog = self.tables().catalog().clone();
-        let dropping = self.engine.threads.finish(async move {
-            catalog.refresh()?;
-            let views = catalog.views()?;
-            let existing: Vec<_> =
-                names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
-            catalog
-                .drop_views(&[names, dependents.to_drop(&existing, &catalog)?].concat(), if_exists)
-        });
-        dropping.await.map(|()| "DROP VIEW")
-    }
-=======
->>>>>>> growth
 }
 
 impl CreateView {

@@ -30,11 +30,7 @@ use super::{
 };
 
 /// A column that a statement fills: how it is held, and its declared type.
-<<<<<<< main
 pub type StoredColumn = (DataType, BaseType);
-||||||| base
-=======
-type StoredColumn = (DataType, BaseType);
 
 /// What a statement does with a query's rows.
 #[derive(Default)]
@@ -54,7 +50,6 @@ pub enum Part {
     /// order of `items`. The rest is `RETURNING`.
     Changes { items: Vec<usize>, returns_last: bool },
 }
->>>>>>> growth
 
 /// One placeholder in the text.
 #[derive(Clone, Default)]
@@ -99,13 +94,7 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     query: Box<ast::Query>,
     written: &ast::Query,
     parameters: &mut [Parameter],
-<<<<<<< main
-    columns: &[StoredColumn],
-||||||| base
-    columns: &[DataType],
-=======
     destination: &Destination,
->>>>>>> growth
     types_in: impl Fn(Box<ast::Query>) -> Typing,
 ) -> Result<Vec<Result<DataType>>> {
     let untyped = parameters.iter().positions(|it| it.data_type.is_none()).collect_vec();
@@ -113,22 +102,7 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     for round in 0..MOST_ROUNDS {
         let (query, mut uses) = with_open_uses(query.clone(), parameters, destination)?;
         let repeated = uses.0.iter().map(|it| it.parameter).duplicates().collect_vec();
-<<<<<<< main
         let (mut found, _) = uses.types_in(&query, &types_in).await?;
-||||||| base
-        let mut found = types_in(uses.spelled(query.clone())?).await;
-        if found.is_err() && !repeated.is_empty() {
-            // `GROUP BY` must have the same expression as the select list.
-            uses.0.iter_mut().for_each(|it| it.name = format!("${}", it.parameter + 1));
-            found = types_in(uses.spelled(query.clone())?).await;
-        }
-=======
-        let mut found = types_in(uses.spelled(query.clone())?).await;
-        if found.is_err() && !repeated.is_empty() {
-            uses.share_names();
-            found = types_in(uses.spelled(query.clone())?).await;
-        }
->>>>>>> growth
         are_texts_alike = found.as_ref().is_ok_and(|it| !it.texts_differ);
         if found.is_err() && !repeated.is_empty() {
             // A later use may make no sense without the type, as `$1 + interval '1 day'`.
@@ -156,15 +130,9 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     let is_text = |it: &DataType| SqlType::held_as(it).base == BaseType::Text;
     let text = |at: usize| Some((at, described.get(at)?.clone().ok().filter(is_text)?));
     let texts: HashMap<_, _> = untyped.into_iter().filter_map(text).collect();
-<<<<<<< main
-    if !are_texts_alike && !texts.is_empty() {
-        TextInference { query: &query, written, columns, texts, types_in }
-||||||| base
-=======
     let may_differ = !are_texts_alike || matches!(destination.part, Part::Proposed);
     if may_differ && !texts.is_empty() {
         TextInference { query: &query, written, destination, texts, types_in }
->>>>>>> growth
             .settle(parameters)
             .await?;
     }
@@ -175,13 +143,7 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
 fn with_open_uses(
     mut query: Box<ast::Query>,
     parameters: &[Parameter],
-<<<<<<< main
-    columns: &[StoredColumn],
-||||||| base
-    columns: &[DataType],
-=======
     destination: &Destination,
->>>>>>> growth
 ) -> Result<(Box<ast::Query>, Uses)> {
     frames::bind(&mut query, parameters, Purpose::Typing)?;
     rewrite(&mut query, |expr| {
@@ -191,21 +153,6 @@ fn with_open_uses(
         }
         Ok(())
     })?;
-<<<<<<< main
-    let numbered = order::number_uses(&mut query).into_iter().enumerate();
-    let uses = numbered.map(|(number, order::NumberedUse { parameter, waits_for_next })| Use {
-        parameter,
-        name: format!("${}", number + 1),
-        waits_for_next,
-        ..Use::default()
-    });
-    let mut uses = Uses(uses.collect());
-    uses.note_columns(&query, columns);
-||||||| base
-    let mut uses = Uses::default();
-    let _ = query.visit(&mut uses);
-    uses.note_columns(&query, columns);
-=======
     let numbered = order::number_uses(&mut query, &destination.part).into_iter().enumerate();
     let uses = numbered.map(|(number, order::NumberedUse { parameter, waits_for_next })| Use {
         parameter,
@@ -215,7 +162,6 @@ fn with_open_uses(
     });
     let mut uses = Uses(uses.collect());
     uses.note_columns(&query, &destination.columns);
->>>>>>> growth
     let _ = query.visit(&mut uses);
     Ok((query, uses))
 }
@@ -372,32 +318,10 @@ fn settle(
     };
     let (stored, computed): (Vec<_>, Vec<_>) = uses.iter().partition(|it| it.stored_as.is_some());
     if parameter.data_type.is_none() {
-<<<<<<< main
         // An earlier use decides even if a quoted constant would do there. A later type could cut the value.
         let accepted = |it: &Use| of(it, found.accepted.get(&it.name)).filter(|_| !it.is_null_test);
         let first = computed.iter().find_map(|it| demanded(it).or_else(|| accepted(it)));
         parameter.data_type = first.filter(|_| computed.iter().any(|it| demanded(it).is_some()));
-||||||| base
-    if parameter.data_type.is_none()
-        && let Some(own) = computed.iter().find_map(|it| demanded(it))
-    {
-        let text_type = |it: &Use| it.text_type.or(found.text_types.get(&it.name).copied());
-        let first = computed.iter().find(|it| text_type(it).is_some() || demanded(it).is_some());
-        // An earlier use that typing cannot read may have made it a `char(n)`.
-        let is_certain = computed.first().is_some_and(|it| text_type(it).is_some());
-        let is_text = SqlType::held_as(&own).base == BaseType::Text;
-        parameter.text_type = first.filter(|_| is_text).and_then(|first| match text_type(first)? {
-            BaseType::Char => Some(BaseType::Char),
-            // A quoted constant is read the same, unless another use or the syntax misleads it.
-            BaseType::Text if is_certain && (uses.len() > 1 || first.text_type.is_some()) => {
-                Some(BaseType::Text)
-            }
-            _ => None,
-        });
-        parameter.data_type = Some(own);
-=======
-        parameter.data_type = computed.iter().find_map(|it| demanded(it));
->>>>>>> growth
     }
     if let Some(known) = &parameter.data_type {
         return Ok(known.clone());
@@ -425,7 +349,6 @@ impl Uses {
         self.0.get_mut(number_of(expr)?)
     }
 
-<<<<<<< main
     /// Types each use by itself. Failing that, all uses of a parameter share a name, since `GROUP BY` and
     /// `grouping` must have the select list's very expression. Also says whether they do.
     async fn types_in<Typing: Future<Output = Result<ParameterTypes>>>(
@@ -447,13 +370,6 @@ impl Uses {
         }
         *self = shared;
         Ok((together, true))
-||||||| base
-    fn note_columns(&mut self, query: &ast::Query, columns: &[DataType]) {
-=======
-    /// Gives all uses of a parameter one name, since `GROUP BY` must have the select list's very expression.
-    fn share_names(&mut self) {
-        self.0.iter_mut().for_each(|it| it.name = format!("${}", it.parameter + 1));
->>>>>>> growth
     }
 
     fn note_columns(&mut self, query: &ast::Query, columns: &[StoredColumn]) {

@@ -7,6 +7,7 @@ mod privileges;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use pivotwell_catalog::RelationKind;
 use pivotwell_dialect::{CATALOG, quote_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -126,8 +127,9 @@ static FUNCTIONS: &[Function] = &[
     Function { name: "pg_has_role", kernel: Kernel::Inquiry(privileges::on_role) },
 
     text("pg_get_viewdef", |call| {
-        let Some(view) = call.relation(0).filter(|it| it.is_view) else { return Ok(None) };
-        Ok(call.snapshot.host.tables.view(&view.name)?.map(|it| it.definition.clone()))
+        let kind = call.relation(0).and_then(|it| call.snapshot.entry(it)).map(|it| &it.kind);
+        let Some(RelationKind::View(links)) = kind else { return Ok(None) };
+        Ok(call.snapshot.host.tables.view(&links.body)?.map(|it| it.definition.clone()))
     }),
     text("pg_get_constraintdef", |call| Ok(call.relation(0).and_then(keys::constraint_definition))),
     text("pg_get_indexdef", |call| {

@@ -152,9 +152,7 @@ pub fn descriptions(snapshot: &Snapshot) -> Columns {
 
 /// In PostgreSQL a view's query is a rule. Here that has the oid of its view.
 pub fn view_rules(snapshot: &Snapshot) -> Columns {
-    let oids = numbers(
-        snapshot.relations.iter().filter(|(_, it)| it.definition.is_some()).map(|(oid, _)| *oid),
-    );
+    let oids = numbers(snapshot.relations.iter().filter(|(_, it)| it.is_view).map(|(oid, _)| *oid));
     vec![
         ("oid", oids.clone()),
         ("ev_class", oids),

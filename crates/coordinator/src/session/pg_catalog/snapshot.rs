@@ -8,19 +8,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
-<<<<<<< main
-use pivotwell_catalog::{ColumnRule, Constraints};
-use pivotwell_dialect::{CATALOG, SCHEMA, StartTimes, to_error};
-||||||| base
-use pivotwell_catalog::{ColumnRule, Constraints, Views};
-use pivotwell_dialect::{CATALOG, SCHEMA, StartTimes, to_error};
-=======
 use pivotwell_catalog::{
     Actor, ColumnRule, Constraints, Directory, Principal, RelationEntry, RelationId, RelationKind,
     RoleId, SchemaEntry, WrittenName,
 };
 use pivotwell_dialect::{CATALOG, StartTimes, to_error};
->>>>>>> growth
 use pivotwell_protocol::{Error, Identity, Result};
 use pivotwell_sql::system::SYSTEM;
 use serde::{Deserialize, Serialize};
@@ -54,14 +46,8 @@ pub struct Viewer {
     pub times: StartTimes,
     /// Whether whoever gets the rows can show each `numeric` with its own trailing zeros.
     pub shows_zeros: bool,
-<<<<<<< main
-||||||| base
-    /// What views must still be, in a transaction that is repeatable.
-    pub promised_views: Option<Arc<Views>>,
-=======
     /// What views must still be, in a transaction that is repeatable.
     pub promised_views: Option<ViewVersions>,
->>>>>>> growth
     /// Where `set_config` leaves what the session is to do.
     #[serde(skip)]
     pub assignments: Arc<Mutex<Vec<Assignment>>>,
@@ -143,54 +129,7 @@ impl Snapshot {
                 snapshot.add(SYSTEM_OID, &name, table.schema(), None);
             }
         }
-<<<<<<< main
-        let is_readable = |name: &str| users.may_read(&viewer.identity, name);
-        let outlines = tables.outlines()?;
-        for table in outlines.iter().filter(|it| is_readable(&it.name)) {
-            let added = snapshot.add(NAMESPACES[1], &table.name, table.schema.clone());
-            (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
-            added.rules = table.layout.rules.clone();
-            added.has_keys = !table.layout.constraints.keys.is_empty();
-        }
-        for (name, view) in tables.view_outlines()?.iter().filter(|it| is_readable(it.0)) {
-            let owner = match viewer.identity.may_see_user(&view.owner) {
-                true => snapshot.add_role(&view.owner, true),
-                false => OWNER,
-            };
-            let columns = current_columns(name, view, &outlines, tables).await?;
-            let added = snapshot.add(NAMESPACES[1], name, columns);
-            (added.owner, added.is_view) = (owner, true);
-        }
-        let by_name: BTreeMap<_, _> = outlines.iter().map(|it| (&it.name, it)).collect();
-        let keyed = snapshot.relations.iter().filter(|(_, table)| table.has_keys);
-        for (oid, table) in keyed.map(|(oid, it)| (*oid, by_name[&it.name])).collect::<Vec<_>>() {
-            snapshot.add_keys(oid, &table.layout.constraints)?;
-        }
-        Ok(snapshot)
-||||||| base
-        let is_readable = |name: &str| users.may_read(&viewer.identity, name);
-        let outlines = tables.outlines()?;
-        for table in outlines.iter().filter(|it| is_readable(&it.name)) {
-            let added = snapshot.add(NAMESPACES[1], &table.name, table.schema.clone());
-            (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
-            added.rules = table.layout.rules.clone();
-            added.has_keys = !table.layout.constraints.keys.is_empty();
-        }
-        for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
-            let owner = snapshot.add_role(&view.owner, true);
-            let columns = current_columns(view, &outlines, tables).await?;
-            let added = snapshot.add(NAMESPACES[1], &view.name, columns);
-            (added.owner, added.definition) = (owner, Some(view.definition.clone()));
-        }
-        let by_name: BTreeMap<_, _> = outlines.iter().map(|it| (&it.name, it)).collect();
-        let keyed = snapshot.relations.iter().filter(|(_, table)| table.has_keys);
-        for (oid, table) in keyed.map(|(oid, it)| (*oid, by_name[&it.name])).collect::<Vec<_>>() {
-            snapshot.add_keys(oid, &table.layout.constraints)?;
-        }
-        Ok(snapshot)
-=======
         snapshot.add_directory().await.map(|()| snapshot)
->>>>>>> growth
     }
 
     async fn add_directory(&mut self) -> Result<()> {
@@ -208,7 +147,7 @@ impl Snapshot {
         }
         let visible = Vec::from_iter(directory.visible(&who));
         let (outlines, bodies) =
-            (outlines(visible.iter().copied(), &directory, &tables)?, tables.views()?);
+            (outlines(visible.iter().copied(), &directory, &tables)?, tables.view_outlines()?);
         let mut keyed = Vec::new();
         for entry in visible {
             let namespace = namespaces[&entry.schema];
@@ -223,8 +162,7 @@ impl Snapshot {
                 }
                 RelationKind::View(links) if let Some(body) = bodies.get(&links.body) => {
                     let columns = current_columns((entry, body), &outlines, &tables, &who).await?;
-                    self.add(namespace, &entry.name, columns, Some(entry)).definition =
-                        Some(body.definition.clone());
+                    self.add(namespace, &entry.name, columns, Some(entry)).is_view = true;
                 }
                 _ => {}
             }
@@ -247,23 +185,6 @@ impl Snapshot {
     /// that `CREATE UNIQUE INDEX` made has one already.
     fn add_keys(&mut self, table: i32, constraints: &Constraints) -> Result<()> {
         for (position, columns) in (0..).zip(&constraints.keys) {
-<<<<<<< main
-            let is_primary = constraints.primary == Some(position);
-            let key = Key { table, columns: columns.clone(), is_primary };
-            let of_table = &self.relations[&table];
-            let given = constraints.key_names.get(position as usize).cloned().flatten();
-            let (namespace, stem) =
-                (of_table.namespace, given.unwrap_or_else(|| key.name(of_table)));
-            let schema = of_table.schema.project(columns).map_err(Error::internal)?;
-            let is_free = |name: &String| self.relations.values().all(|it| it.name != *name);
-||||||| base
-            let is_primary = constraints.primary == Some(position);
-            let key = Key { table, columns: columns.clone(), is_primary };
-            let of_table = &self.relations[&table];
-            let (namespace, stem) = (of_table.namespace, key.name(of_table));
-            let schema = of_table.schema.project(columns).map_err(Error::internal)?;
-            let is_free = |name: &String| self.relations.values().all(|it| it.name != *name);
-=======
             let kind = if constraints.primary == Some(position) {
                 KeyKind::Primary
             } else {
@@ -283,8 +204,8 @@ impl Snapshot {
                     .values()
                     .all(|it| it.name != *name || it.namespace != of_table.namespace)
             };
-            let stem = key.name(of_table);
->>>>>>> growth
+            let given = constraints.key_names.get(position as usize).cloned().flatten();
+            let stem = given.unwrap_or_else(|| key.name(of_table));
             let mut names = once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
             let name = names.find(is_free).unwrap_or_default();
             self.add_index(&name, key, None)?;
@@ -325,16 +246,8 @@ impl Snapshot {
             namespace,
             name: name.into(),
             schema,
-<<<<<<< main
-            owner: OWNER,
-            is_view: false,
-||||||| base
-            owner: OWNER,
-            definition: None,
-=======
             owner: entry.map_or(OWNER, |it| role_oid(it.owner)),
-            definition: None,
->>>>>>> growth
+            is_view: false,
             rows: 0,
             bytes: 0,
             rules: vec![],

@@ -20,21 +20,9 @@ use pivotwell_dialect::{
 };
 use pivotwell_protocol::{Error, Result};
 
-<<<<<<< main
-use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
-use super::{activity, functions, keys, view};
-use crate::pg_types::{described, numeric_modifier, type_size};
-||||||| base
-use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
-use super::vectors::VECTORS;
-use super::{activity, functions, keys, view};
-use crate::pg_types::{numeric_modifier, postgres_type, type_modifier, type_size};
-=======
 use super::snapshot::{CATALOG_OID, OWNER, Relation, Snapshot};
-use super::vectors::VECTORS;
 use super::{activity, functions, keys, rights, view};
-use crate::pg_types::{numeric_modifier, postgres_type, type_modifier, type_size};
->>>>>>> growth
+use crate::pg_types::{described, numeric_modifier, type_size};
 
 /// Those that are the same in every PostgreSQL.
 const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];

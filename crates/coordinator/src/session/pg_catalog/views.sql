@@ -39,11 +39,12 @@ SELECT '' AS schemaname, '' AS sequencename, '' AS sequenceowner, '' AS data_typ
 WHERE false;
 
 CREATE VIEW pg_catalog.pg_stat_user_indexes AS
-SELECT t.oid AS relid, k.conindid AS indexrelid, n.nspname AS schemaname, t.relname,
-       k.conname AS indexrelname, 0::bigint AS idx_scan, 0::bigint AS idx_tup_read,
+SELECT t.oid AS relid, i.indexrelid, n.nspname AS schemaname, t.relname,
+       c.relname AS indexrelname, 0::bigint AS idx_scan, 0::bigint AS idx_tup_read,
        0::bigint AS idx_tup_fetch
-FROM pg_constraint k
-JOIN pg_class t ON t.oid = k.conrelid
+FROM pg_index i
+JOIN pg_class c ON c.oid = i.indexrelid
+JOIN pg_class t ON t.oid = i.indrelid
 JOIN pg_namespace n ON n.oid = t.relnamespace;
 
 CREATE VIEW pg_catalog.pg_user AS

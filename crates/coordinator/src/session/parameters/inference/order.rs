@@ -3,31 +3,6 @@
 //! PostgreSQL gives a parameter the type that its first analysed use calls for, and refuses the statement if
 //! that use ends up with another. It analyses a query's clauses in this order: `WITH`, `FROM`, the select list,
 //! `WHERE`, `HAVING`, `ORDER BY`, `GROUP BY`, `DISTINCT ON`, `OFFSET` and `LIMIT`, and last the windows.
-<<<<<<< main
-//! Within an expression it goes from left to right, except where [`Numbering::reorder_operands`] says otherwise.
-
-use std::ops::{ControlFlow, Range};
-
-use datafusion::sql::sqlparser::ast::{self, Expr, SetExpr, Visitor, VisitorMut};
-use itertools::Itertools;
-use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
-
-use super::{index, number_of, numbered, placeholder, unbracketed};
-
-/// One use of a parameter.
-pub struct NumberedUse {
-    pub parameter: usize,
-    /// PostgreSQL analyses the parameter's next use before it gives this one a type. It does so for a whole
-    /// select item, and for an operand whose neighbour has that next use.
-    pub waits_for_next: bool,
-}
-
-/// Replaces each placeholder with its number, which is its position in the result.
-pub fn number_uses(query: &mut ast::Query) -> Vec<NumberedUse> {
-    let mut numbering = Numbering::default();
-    let _ = query.visit(&mut numbering);
-||||||| base
-=======
 //! A statement that changes rows has its `WHERE` analysed before its `RETURNING` and its new values.
 //! Within an expression it goes from left to right, except where [`Numbering::reorder_operands`] says otherwise.
 
@@ -58,7 +33,6 @@ pub fn number_uses(query: &mut ast::Query, part: &Part) -> Vec<NumberedUse> {
             numbering.move_last(uses_in(item));
         }
     }
->>>>>>> growth
     let uses = numbering.uses;
     let order = (0..uses.len()).sorted_by_key(|&at| uses[at].rank).collect_vec();
     let numbers = (0..uses.len()).sorted_by_key(|&number| order[number]).collect_vec();

@@ -14,89 +14,6 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::Visit;
 
 use super::super::{Parameter, Purpose, Value, bind, index, rewrite};
-<<<<<<< main
-use super::{StoredColumn, Use, with_open_uses};
-
-pub struct TextInference<'a, F> {
-    pub query: &'a ast::Query,
-    /// With the parts that are known to yield nothing.
-    pub written: &'a ast::Query,
-    pub columns: &'a [StoredColumn],
-    /// The parameters that came without a type and have turned out to be texts, or arrays of them.
-    pub texts: HashMap<usize, DataType>,
-    pub types_in: F,
-}
-
-/// What one planning of the query says of a parameter.
-#[derive(Clone, Copy, PartialEq)]
-enum Verdict {
-    /// No use depends on its type.
-    Open,
-    /// All of its uses call for this type.
-    Agreed(BaseType),
-    /// Its first use calls for this type, and some other use does not.
-    First(BaseType),
-    Unsure,
-}
-
-impl<F: Fn(Box<ast::Query>) -> T, T: Future<Output = Result<ParameterTypes>>> TextInference<'_, F> {
-    /// A use that gets another type than it calls for can change what its neighbours call for. So the
-    /// parameters with such uses are decided one at a time, and the query is planned again after each.
-    pub async fn settle(&self, parameters: &mut [Parameter]) -> Result<()> {
-        let mut decided = Vec::new();
-        let (mut verdicts, has_char) = loop {
-            let (verdicts, has_char) = self.judge(parameters, &decided).await?;
-            let disputed = verdicts.iter().find_map(|(at, verdict)| match verdict {
-                Verdict::First(own) => Some((*at, *own)),
-                _ => None,
-            });
-            match disputed {
-                Some(disputed) => decided.push(disputed),
-                None => break (verdicts, has_char),
-            }
-        };
-        for (position, &(at, own)) in decided.iter().enumerate() {
-            // A later decision may have changed a neighbour of this parameter's first use.
-            let others = decided.iter().copied().filter(|it| it.0 != at).collect_vec();
-            let holds = position + 1 == decided.len()
-                || (self.judge(parameters, &others).await?.0.iter())
-                    .any(|it| [(at, Verdict::Agreed(own)), (at, Verdict::First(own))].contains(it));
-            verdicts.push((at, if holds { Verdict::First(own) } else { Verdict::Unsure }));
-        }
-        if let Some((at, _)) = verdicts.iter().find(|it| has_char && it.1 == Verdict::Unsure) {
-            return Err(ambiguous(at + 1));
-        }
-        for (at, verdict) in verdicts {
-            if let Verdict::Agreed(own) | Verdict::First(own) = verdict {
-                parameters[at].data_type = self.texts.get(&at).cloned();
-                parameters[at].text_type = Some(own);
-            }
-        }
-        Ok(())
-    }
-
-    /// Plans the query with the `decided` parameters bound. Returns the verdicts on the others in the order of
-    /// their first uses, and whether the query reads a `char(n)`.
-    async fn judge(
-        &self,
-        parameters: &[Parameter],
-        decided: &[(usize, BaseType)],
-    ) -> Result<(Vec<(usize, Verdict)>, bool)> {
-        let mut trial = parameters.to_vec();
-        self.texts.keys().for_each(|&at| trial[at] = Parameter::null(None));
-        for &(at, own) in decided {
-            let data_type = self.texts.get(&at).cloned();
-            // This value is both a text and an array of one text.
-            trial[at] =
-                Parameter { data_type, text_type: Some(own), value: Value::Text("{a}".into()) };
-        }
-        let mut query = Box::new(self.query.clone());
-        bind(&mut query, &trial, Purpose::Typing)?;
-        let (mut query, mut uses) = with_open_uses(query, &trial, self.columns)?;
-        keep_arrays(&mut query)?;
-        let (found, shares_names) = uses.types_in(&query, &self.types_in).await?;
-||||||| base
-=======
 use super::{Destination, Use, with_open_uses};
 
 pub struct TextInference<'a, F> {
@@ -176,13 +93,7 @@ impl<F: Fn(Box<ast::Query>) -> T, T: Future<Output = Result<ParameterTypes>>> Te
         bind(&mut query, &trial, Purpose::Typing)?;
         let (mut query, mut uses) = with_open_uses(query, &trial, self.destination)?;
         keep_arrays(&mut query)?;
-        let mut found = (self.types_in)(uses.spelled(query.clone())?).await;
-        let shares_names = found.is_err();
-        if shares_names {
-            uses.share_names();
-            found = (self.types_in)(uses.spelled(query)?).await;
-        }
->>>>>>> growth
+        let (found, shares_names) = uses.types_in(&query, &self.types_in).await?;
         let has_char = match &found {
             Ok(found) => found.reads_char,
             Err(_) => self.reads_char_when_bound(parameters).await?,
