@@ -67,7 +67,7 @@ use pivotwell_protocol::{Error, Identity, Result};
 pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
 use answer::text_schema;
 pub use answer::{Answer, Position, RestoredReaders, SavedAnswer, unread};
-pub use apart::{LatestQuery, Relation};
+pub use apart::{LatestQuery, Relation, ReturnedCheck};
 pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
 use clustering::is_rows_sorted;
 pub use copy_out::{CopyFormat, CopyOptions};
@@ -117,6 +117,8 @@ pub struct Session {
     pub copies_out: bool,
     /// Its client is known to take a query that is refused here to another coordinator.
     pub tries_others: bool,
+    /// For the statement at hand, if that commits before its client gets the rows of its `RETURNING`.
+    pub returned_check: Option<ReturnedCheck>,
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
@@ -222,6 +224,7 @@ impl Session {
             sends_arrow: false,
             copies_out: false,
             tries_others: false,
+            returned_check: None,
             variables,
             at_startup,
             is_stateless: false,

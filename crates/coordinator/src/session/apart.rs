@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Layout, RelationKind};
 use pivotwell_dialect::to_error;
@@ -14,7 +15,11 @@ use pivotwell_sql::system::SYSTEM;
 use pivotwell_sql::tables::Tables;
 
 use super::variables::Variables;
-use super::{Answer, Engine, Interrupt, Session, planning};
+use super::{Answer, ArrowNumeric, Engine, Interrupt, Outcome, Session, planning};
+
+/// Refuses rows of `RETURNING` that could not be sent. Its first batch is empty, and shows the columns.
+pub type ReturnedCheck =
+    Box<dyn Fn(RecordBatch, ArrowNumeric) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// The last query that a statement has sent to the cluster. Clones share it.
 #[derive(Clone, Default)]
@@ -71,6 +76,20 @@ impl Session {
         answer.computed(self.engine.driver.spool.clone(), room, check).await
     }
 
+    /// For a statement that is about to commit. See [`Self::returned_check`].
+    pub(super) async fn check_returned(&self, mut outcome: Result<Outcome>) -> Result<Outcome> {
+        if let (Some(check), Ok(Outcome::Done(done))) = (&self.returned_check, &mut outcome)
+            && let Some(answer) = done.returned.take()
+        {
+            let check = |batch| check(batch, self.arrow_numeric());
+            check(RecordBatch::new_empty(answer.schema().clone())).await?;
+            let room = self.engine.quotas.limits(&self.identity.name).spool;
+            let checked = answer.computed(self.engine.driver.spool.clone(), room, check).await?;
+            done.returned = Some(Box::new(checked));
+        }
+        outcome
+    }
+
     pub fn all_variables(&self) -> impl Iterator<Item = (&'static str, String)> {
         self.variables.all()
     }
@@ -108,7 +127,7 @@ impl Session {
         self.variables.has_named_zone()
     }
 
-    pub fn arrow_numeric(&self) -> super::ArrowNumeric {
+    pub fn arrow_numeric(&self) -> ArrowNumeric {
         self.variables.arrow_numeric
     }
 }

@@ -4,8 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use futures::TryFutureExt;
+use pivotwell_coordinator::memory::Meter;
 use pivotwell_coordinator::session::{
-    Answer, ArrowNumeric, Done, Outcome, Parameter, Session, Statement, needs_session_token,
+    Answer, ArrowNumeric, Done, Outcome, Parameter, ReturnedCheck, Session, Statement,
+    needs_session_token,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::sync::OwnedSemaphorePermit;
@@ -62,7 +64,10 @@ impl Call {
         let began_in_block = self.begin(session);
         let mut has_committed = false;
         let running = async {
-            let outcome = self.run_text(session, sql, parameters, true).await?;
+            session.returned_check = Some(self.returned_check(session.meter().clone()));
+            let outcome = self.run_text(session, sql, parameters, true).await;
+            session.returned_check = None;
+            let outcome = outcome?;
             has_committed = self.note_effects(session);
             let numeric = session.arrow_numeric();
             let Outcome::Rows(mut answer) = outcome else { return Ok((outcome, numeric)) };
@@ -168,6 +173,21 @@ impl Call {
         session.execute_batch(insert, runs).await.map_err(|it| it.error)?;
         note_write_in_block(session).await;
         Ok(true)
+    }
+
+    /// Does for the rows of `RETURNING` what [`before_commit`] does for those of a query.
+    fn returned_check(&self, meter: Meter) -> ReturnedCheck {
+        let misreads_times = self.restrictions.misreads_times;
+        Box::new(move |rows, numeric| {
+            let (schema, meter) = (client_schema(rows.schema_ref(), numeric), meter.clone());
+            let roundings = roundings_of(rows.schema_ref());
+            Box::pin(async move {
+                if misreads_times {
+                    refuse_times(&schema)?;
+                }
+                paginate(vec![(None, rows)], schema, numeric, roundings, meter).await.map(drop)
+            })
+        })
     }
 
     /// Says whether a block is open.
@@ -290,7 +310,8 @@ pub fn after_earlier_effects(error: Error) -> Error {
 
 /// Arrow cannot hold every value, so the rows are converted once before they are sent for good.
 async fn before_commit(session: &Session, answer: Answer, numeric: ArrowNumeric) -> Result<Answer> {
-    let (schema, roundings) = (client_schema(answer.schema(), numeric), roundings_of(&answer));
+    let (schema, roundings) =
+        (client_schema(answer.schema(), numeric), roundings_of(answer.schema()));
     let check = |batch| {
         let meter = session.meter().clone();
         paginate(vec![(None, batch)], schema.clone(), numeric, roundings.clone(), meter)

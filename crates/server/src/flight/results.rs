@@ -83,8 +83,8 @@ pub enum Start {
     Commit,
 }
 
-pub fn roundings_of(answer: &Answer) -> Arc<[Rounding]> {
-    answer.schema().fields().iter().map(|it| Rounding::of(it)).collect()
+pub fn roundings_of(schema: &SchemaRef) -> Arc<[Rounding]> {
+    schema.fields().iter().map(|it| Rounding::of(it)).collect()
 }
 
 /// What follows: a page, or with `None` the end.
@@ -222,7 +222,7 @@ impl Delivery {
         let (schema, interrupt) = (self.schema.clone(), self.interrupt.clone());
         let (begun, receipts) = (self.begun.clone(), self.receipts.clone());
         let (rows, claimed) = (*self.confirmed.borrow(), self.claimed.clone());
-        let roundings = roundings_of(&answer);
+        let roundings = roundings_of(answer.schema());
         async move {
             let moving = async {
                 let slice_after = |rows| receipts.as_ref().and_then(|it| it.page_end(rows));

@@ -56,8 +56,6 @@ pub struct Connection {
     pub(super) skipping: bool,
     /// A message has failed because the connection is ending.
     is_cut_short: bool,
-    /// A write has committed, and its `RETURNING` rows are being sent.
-    pub(super) sends_committed_rows: bool,
     /// Set if the client is behind a gateway.
     pub(super) link: Option<Link>,
     /// Otherwise its session has moved here from another coordinator.
@@ -77,7 +75,6 @@ impl Connection {
             reported,
             skipping: false,
             is_cut_short: false,
-            sends_committed_rows: false,
             link: None,
             is_new: true,
         }
@@ -195,12 +192,7 @@ impl Connection {
         self.session.fail().await;
         self.is_cut_short = self.session.interrupt().closed().is_some();
         if !self.is_cut_short {
-            let error = if self.sends_committed_rows {
-                error.clone().after_effect()
-            } else {
-                error.clone()
-            };
-            self.outbox.push(error_response("ERROR", &error));
+            self.outbox.push(error_response("ERROR", error));
             self.deliver().await;
         }
     }
@@ -210,7 +202,7 @@ impl Connection {
         if let Err(error) = self.conclude(None).await {
             self.report(&error).await;
         }
-        (self.skipping, self.sends_committed_rows) = (false, false);
+        self.skipping = false;
         self.session.end_statement();
         let status = if self.session.has_failed() {
             TransactionStatus::Error

@@ -23,8 +23,8 @@ use super::types::{Columns, Format, declared_parameter, inferred_type, row_descr
 use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, violation};
 use super::{parameters, type_lookup};
 use pivotwell_coordinator::session::{
-    Answer, Charge, Done, Outcome, Parameter, Release, Session, Statement, duplicate_statement,
-    no_statement,
+    Answer, Charge, Done, Outcome, Parameter, Release, ReturnedCheck, Session, Statement,
+    duplicate_statement, no_statement,
 };
 
 pub struct Prepared {
@@ -316,7 +316,10 @@ impl Connection {
             self.add_to_batch(statement, std::mem::take(values));
             portal.state = PortalState::Done("INSERT 0 1".into());
         }
-        self.open(&mut portal, is_last).await?;
+        self.session.returned_check = portal.returned_check();
+        let opened = self.open(&mut portal, is_last).await;
+        self.session.returned_check = None;
+        opened?;
         portal.keep_promise(false).await?;
         if let (Some(link), PortalState::Open(_)) = (&mut self.link, &portal.state) {
             link.portal_at_hand = Some(portal.save(&name).await);
@@ -371,20 +374,6 @@ impl Connection {
 
     /// Runs a statement in the session, to which a portal is a cursor.
     pub(super) async fn run(
-        &mut self,
-        statement: &Statement,
-        parameters: Vec<Parameter>,
-        is_last: bool,
-    ) -> Result<Outcome> {
-        let outcome = self.run_or_resume(statement, parameters, is_last).await?;
-        self.sends_committed_rows = matches!(outcome, Outcome::Rows(_))
-            && statement.is_transactional_write()
-            && is_last
-            && !self.session.in_transaction();
-        Ok(outcome)
-    }
-
-    async fn run_or_resume(
         &mut self,
         statement: &Statement,
         parameters: Vec<Parameter>,
@@ -541,6 +530,17 @@ impl Portal {
     /// Until it has begun to run.
     pub fn statement(&self) -> Option<&Statement> {
         if let PortalState::Bound(statement, _) = &self.state { Some(statement) } else { None }
+    }
+
+    /// A write must not commit if its client could not be sent the columns that it returns.
+    fn returned_check(&self) -> Option<ReturnedCheck> {
+        self.statement().filter(|it| it.has_rows() && it.is_transactional_write())?;
+        let (promise, format_codes) = (self.promise.clone(), self.format_codes.clone());
+        Some(Box::new(move |rows, _| {
+            let kept = promise.iter().try_for_each(|it| it.keep(rows.schema_ref(), false));
+            let formats = kept.and_then(|()| Format::expand(&format_codes, rows.num_columns()));
+            Box::pin(std::future::ready(formats.map(drop)))
+        }))
     }
 
     async fn keep_promise(&mut self, is_asking: bool) -> Result<()> {

@@ -165,7 +165,7 @@ impl Connection {
                 self.session.activity().terminate(error);
             }
         }
-        sent
+        sent.map_err(|error| answer.as_told(error))
     }
 }
 

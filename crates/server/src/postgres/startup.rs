@@ -103,7 +103,7 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
     let admitted: Result<_> = admitting.await;
     let error = match admitted {
         Ok((_seat, mut session, token, resume)) => {
-            (session.copies_out, session.tries_others) = (true, is_gateway);
+            session.copies_out = true;
             if !resumes {
                 let activity = session.activity();
                 outbox.push(Authentication::Ok);

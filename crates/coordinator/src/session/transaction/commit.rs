@@ -82,7 +82,9 @@ impl Session {
             let commits = is_done && is_last && !self.in_transaction();
             if commits {
                 let term = write.as_ref().map(|it| it.record.owned.term);
+                outcome = self.check_returned(outcome).await;
                 outcome = match self.note_reply(&outcome).await {
+                    Ok(()) if outcome.is_err() => outcome,
                     Ok(()) => self.try_to_commit(term).await.and(outcome),
                     Err(error) => Err(error),
                 };
