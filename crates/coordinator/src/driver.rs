@@ -50,15 +50,10 @@ use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
 pub use eviction::{SpoolUse, start_eviction};
-<<<<<<< main
-||||||| base
-pub use eviction::start_eviction;
-=======
 pub use file_locations::FileDirectory;
->>>>>>> growth
 pub use ordering::Ordering;
 use origin::Origin;
-pub use origin::stored_files_of;
+pub use origin::stored_tables_of;
 use profile_cache::ProfileCache;
 pub use running::{Receipts, RunningQuery};
 pub use terms::{Owned, Terms};
@@ -81,21 +76,16 @@ pub struct Driver {
     pub terms: Arc<Terms>,
     pub file_locations: Arc<file_locations::FileLocations>,
     pub spool: Spool,
-<<<<<<< main
     /// Locked while a query is admitted.
     room_for_file_lists: Arc<Mutex<Bytes>>,
     spool_use_elsewhere: Arc<Mutex<Vec<SpoolUse>>>,
-||||||| base
-=======
     /// How long a running query waits for the catalog.
     pub catalog_wait: Duration,
->>>>>>> growth
     tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
     mailbox: mpsc::Sender<Message>,
     profile_cache: Arc<ProfileCache>,
-    spool_elsewhere: Arc<Mutex<SpoolUse>>,
     /// By kind.
     pub pivots: Labelled,
     /// The processor time of each step, for which all other queries wait.
@@ -108,12 +98,8 @@ impl Driver {
         catalog: Catalog,
         id: u64,
         limits: Limits,
-<<<<<<< main
         room_for_file_lists: Bytes,
-||||||| base
-=======
         catalog_wait: Duration,
->>>>>>> growth
         spool_dir: PathBuf,
         tails: Arc<Tails>,
         workers: TcpListener,
@@ -125,19 +111,14 @@ impl Driver {
             terms: Arc::default(),
             file_locations: Arc::default(),
             spool: Spool::new(spool_dir, SPOOL_MEMORY)?,
-<<<<<<< main
             room_for_file_lists: Arc::new(room_for_file_lists.into()),
             spool_use_elsewhere: Arc::default(),
-||||||| base
-=======
             catalog_wait,
->>>>>>> growth
             tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
             mailbox,
             profile_cache: Arc::new(ProfileCache::new()),
-            spool_elsewhere: Arc::default(),
             pivots: Labelled::default(),
             steps: Histogram::new([0.0001, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0]),
         };

@@ -4,15 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-<<<<<<< main
-use pivotwell_protocol::{Bytes, Order, Owners, Payer, Term, WorkerId};
-||||||| base
-use pivotwell_protocol::{Order, Owners, Payer, Term, WorkerId};
-=======
 use pivotwell_protocol::{
-    Move, Order, Owners, Payer, QueryId, Route, Term, Waypoint, WorkerId, places_on_route,
+    Bytes, Move, Order, Owners, Payer, QueryId, Route, Term, Waypoint, WorkerId, places_on_route,
 };
->>>>>>> growth
 
 use crate::context::Context;
 
@@ -24,33 +18,24 @@ pub struct Deployment {
     program: bytes::Bytes,
     payer: Payer,
     opened: BTreeSet<WorkerId>,
-<<<<<<< main
     /// As of its first task.
     smallest_budget: Option<Bytes>,
-||||||| base
-=======
     /// The same workers, by their places in the tree along which they read the pages of hot keys.
     tree: Vec<WorkerId>,
     /// How many of the ledger's moves each worker knows, from its first task on.
     moves_told: BTreeMap<WorkerId, usize>,
->>>>>>> growth
 }
 
 impl Deployment {
     pub fn new(program: bytes::Bytes) -> Self {
-<<<<<<< main
-        Self { program, payer: Payer::default(), opened: BTreeSet::new(), smallest_budget: None }
-||||||| base
-        Self { program, payer: Payer::default(), opened: BTreeSet::new() }
-=======
         Self {
             program,
             payer: Payer::default(),
             opened: BTreeSet::new(),
+            smallest_budget: None,
             tree: Vec::new(),
             moves_told: BTreeMap::new(),
         }
->>>>>>> growth
     }
 
     pub fn charge_to(&mut self, payer: Payer) {
@@ -81,20 +66,14 @@ impl Deployment {
         if self.opened.insert(worker) {
             let (program, payer) = (self.program.clone(), self.payer.clone());
             let owners = owners.cloned().unwrap_or_default();
-<<<<<<< main
-            let smallest = || cx.workers.smallest_budget().unwrap_or_default();
-            let smallest_budget = *self.smallest_budget.get_or_insert_with(smallest);
-            cx.send(
-                worker,
-                Order::Open { term, program, recoverable, payer, owners, smallest_budget },
-            );
-||||||| base
-            cx.send(worker, Order::Open { term, program, recoverable, payer, owners });
-=======
             let places = places_on_route(self.tree.len());
             self.tree.push(worker);
             let route = route_through(cx, places.map(|place| (place, self.tree[place])));
-            cx.send(worker, Order::Open { term, program, recoverable, payer, owners, route });
+            let smallest = || cx.workers.smallest_budget().unwrap_or_default();
+            let smallest_budget = *self.smallest_budget.get_or_insert_with(smallest);
+            let open =
+                Order::Open { term, program, recoverable, payer, owners, smallest_budget, route };
+            cx.send(worker, open);
         }
     }
 
@@ -109,7 +88,6 @@ impl Deployment {
         let told = self.moves_told.insert(worker, moves.len());
         if let Some(told) = told.filter(|&told| told < moves.len()) {
             cx.send(worker, Order::Moved { query, moves: moves[told..].to_vec() });
->>>>>>> growth
         }
     }
 

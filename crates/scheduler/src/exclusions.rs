@@ -3,65 +3,37 @@
 //! Every verdict expires, since the trouble may have passed. It lasts twice as long each time, so trouble
 //! that stays costs ever less, and trouble that all workers have comes to exclude them all at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_protocol::{StageId, WorkerId};
 
 use crate::context::Context;
 use crate::ledger::Attempt;
-<<<<<<< main
-use crate::slow_holders::{Complaint, Complaints};
-||||||| base
-use crate::slow_holders::Complaints;
-=======
->>>>>>> growth
 use crate::workers::{Worker, Workers};
 
 /// A worker is slow if another attempt at its slice took less than one part in this many of its time.
 const SLOW_FACTOR: u32 = 4;
-<<<<<<< main
 const FIRST_EXCLUSION: Duration = Duration::from_secs(2);
 /// To try a bad holder again costs far more than one failed task: all that it makes meanwhile.
 const FIRST_EXCLUSION_OF_A_HOLDER: Duration = Duration::from_secs(30);
 const LONGEST_EXCLUSION: Duration = Duration::from_secs(24 * 3600);
-||||||| base
-=======
-/// A worker is excluded for this long, and for twice as long each further time.
-const FIRST_EXCLUSION: Duration = Duration::from_secs(60);
->>>>>>> growth
 
 #[derive(Debug, Default)]
 pub struct Exclusions {
     /// Workers with trouble of their own, such as a full or damaged disk. The query does without each
-<<<<<<< main
     /// until this time, and until it has more commits than these.
     excluded: BTreeMap<WorkerId, (Duration, u64)>,
     /// How long each worker's latest exclusion was.
     lengths: BTreeMap<WorkerId, Duration>,
     commits: u64,
-||||||| base
-    /// Workers with trouble of their own, such as a full or damaged disk. The query does without them.
-    excluded: BTreeSet<WorkerId>,
-=======
-    /// until its time.
-    excluded: BTreeMap<WorkerId, Duration>,
-    /// How long each worker's latest exclusion was, also if it is over.
-    lengths: BTreeMap<WorkerId, Duration>,
->>>>>>> growth
     /// Workers that were found slow, and until when they are the query's last resort.
     slow: BTreeMap<WorkerId, Duration>,
     /// Every worker has been excluded once, so the trouble may well be the query's own.
     has_excluded_all: bool,
-<<<<<<< main
-    complaints: Complaints,
     filled_disks: BTreeSet<WorkerId>,
     /// When each slice first had to wait for room.
     cramped_since: BTreeMap<(StageId, usize), Duration>,
-||||||| base
-    complaints: Complaints,
-=======
->>>>>>> growth
 }
 
 impl Exclusions {
@@ -74,13 +46,8 @@ impl Exclusions {
         self.excluded.contains_key(&worker)
     }
 
-    /// How many workers are excluded, or have been.
     pub fn count(&self) -> usize {
-        self.lengths.len()
-    }
-
-    pub fn expire(&mut self, now: Duration) {
-        self.excluded.retain(|_, until| now < *until);
+        self.excluded.len()
     }
 
     pub fn has_excluded_all(&self) -> bool {
@@ -104,7 +71,6 @@ impl Exclusions {
     /// Excludes `worker`, and says whether any other is left. If none is, the trouble was not the
     /// workers' own, and all are tried again in turn.
     pub fn exclude(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
-<<<<<<< main
         self.exclude_for(cx, worker, FIRST_EXCLUSION)
     }
 
@@ -134,32 +100,17 @@ impl Exclusions {
             None => cx.now + self.lengthen(worker, least),
         };
         self.excluded.insert(worker, (end, self.commits));
-||||||| base
-        self.excluded.insert(worker);
-=======
-        let doubling = if self.is_excluded(worker) { 1 } else { 2 };
-        let length = self.lengths.get(&worker).map_or(FIRST_EXCLUSION, |it| *it * doubling);
-        self.lengths.insert(worker, length);
-        self.excluded.insert(worker, cx.now + length);
->>>>>>> growth
         if self.trusted(cx.workers).next().is_none() {
             cx.workers.readmit(cx.now);
         }
         let any_left = self.trusted(cx.workers).next().is_some();
         if !any_left {
             self.excluded.retain(|&other, _| other == worker);
-<<<<<<< main
-||||||| base
-            (self.excluded, self.has_excluded_all) = ([worker].into(), true);
-=======
-            self.lengths.retain(|&other, _| other == worker);
->>>>>>> growth
             self.has_excluded_all = true;
         }
         any_left
     }
 
-<<<<<<< main
     fn lengthen(&mut self, worker: WorkerId, least: Duration) -> Duration {
         let length = self.lengths.entry(worker).or_default();
         *length = (*length * 2).clamp(least, LONGEST_EXCLUSION);
@@ -170,58 +121,23 @@ impl Exclusions {
         self.commits += 1;
     }
 
-    /// Lifts the verdicts that have had their time, and returns the holders that are no longer slow.
-    /// A query that commits nothing keeps its exclusions, so that it runs out of workers and fails.
-    pub fn expire(&mut self, now: Duration) -> Vec<WorkerId> {
+    /// Lifts the exclusions that have had their time. A query that commits nothing keeps them, so that
+    /// it runs out of workers and fails.
+    pub fn expire(&mut self, now: Duration) {
         self.excluded.retain(|_, &mut (end, commits)| now < end || commits == self.commits);
-        let over = self.slow.extract_if(.., |_, until| *until <= now).map(|(worker, _)| worker);
-        over.filter(|&worker| self.complaints.pardon(worker)).collect()
     }
 
-    /// Says whether the holder is now avoided.
-    pub fn complain(&mut self, cx: &mut Context<'_>, complaint: Complaint) -> bool {
-        let holder = complaint.holder;
-        let is_slow = self.complaints.add(complaint, cx.workers.count(), cx.now);
-        if is_slow {
-            self.call_slow(cx, holder);
-        }
-        is_slow
-||||||| base
-    /// Notes that `reader` waits far longer for `holder` than for others. Says whether so many do that
-    /// the holder is now avoided, for the rest of the query.
-    pub fn complain(&mut self, cx: &mut Context<'_>, reader: WorkerId, holder: WorkerId) -> bool {
-        let is_slow = self.complaints.add(reader, holder, cx.workers.count(), cx.now);
-        if is_slow {
-            cx.workers.rest(holder, cx.now);
-            self.slow.insert(holder, Duration::MAX);
-        }
-        is_slow
-=======
     /// Makes `worker` the query's last resort for a while.
     pub fn avoid(&mut self, worker: WorkerId, until: Duration) {
         let known = self.slow.entry(worker).or_default();
         *known = until.max(*known);
->>>>>>> growth
     }
 
-    /// The same for a holder that keeps stalling.
-    pub fn relieve(&mut self, cx: &mut Context<'_>, holder: WorkerId) -> bool {
-        let is_spared = self.trusted(cx.workers).any(|(id, _)| id != holder)
-            && self.complaints.relieve(holder, cx.workers.count());
-        if is_spared {
-            self.call_slow(cx, holder);
-        }
-        is_spared
-    }
-
-    fn call_slow(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
-        cx.workers.rest(holder, cx.now);
-        let length = self.lengthen(holder, FIRST_EXCLUSION_OF_A_HOLDER);
-        self.slow.insert(holder, cx.now + length);
-    }
-
-    pub fn is_relieved(&self, holder: WorkerId) -> bool {
-        self.complaints.is_relieved(holder)
+    /// Avoids a holder that keeps stalling, for longer each time. Returns until when.
+    pub fn avoid_holder(&mut self, holder: WorkerId, now: Duration) -> Duration {
+        let until = now + self.lengthen(holder, FIRST_EXCLUSION_OF_A_HOLDER);
+        self.avoid(holder, until);
+        until
     }
 
     /// Avoids the loser of a race for a while, if it lost by far. The two attempts had the same

@@ -2,27 +2,16 @@
 //! commands to the workers.
 //!
 //! Each part of [`QueryExecution`] owns its state. The decisions that span several parts are in the
-<<<<<<< main
-//! modules beneath this one: placement, speculation, suspicion, recovery and takeover.
-||||||| base
-//! modules beneath this one: placement, speculation, recovery and takeover.
-=======
 //! modules beneath this one: placement, speculation, recovery, late holders and takeover.
->>>>>>> growth
 
-<<<<<<< main
-mod outgrown;
-||||||| base
-=======
 mod late_holders;
->>>>>>> growth
+mod outgrown;
 mod placement;
 mod precautions;
 mod recovery;
 mod scratch;
 mod speculation;
 mod state;
-mod suspicion;
 mod takeover;
 
 use std::borrow::Cow;
@@ -38,7 +27,6 @@ use pivotwell_protocol::{
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
 use self::precautions::Precautions;
 use self::state::{QueryState, Standing};
-use self::suspicion::Suspicions;
 use self::takeover::Takeover;
 pub use self::takeover::{Replayed, cannot_resume};
 use crate::admission::Wait;
@@ -74,15 +62,10 @@ pub struct QueryExecution {
     takeover: Option<Takeover>,
     releases: Releases,
     exclusions: Exclusions,
-<<<<<<< main
-    suspicions: Suspicions,
-||||||| base
-=======
     stalls: Stalls,
     /// It has made room on the disks, and starts no attempts.
     is_suspended: bool,
     precautions: Precautions,
->>>>>>> growth
     poison: Poison,
     files: MissingFiles,
     totals: Totals,
@@ -190,14 +173,9 @@ impl QueryExecution {
             takeover: None,
             releases: Releases::default(),
             exclusions: Exclusions::default(),
-<<<<<<< main
-            suspicions: Suspicions::default(),
-||||||| base
-=======
             stalls: Stalls::default(),
             is_suspended: false,
             precautions: Precautions::default(),
->>>>>>> growth
             poison: Poison::default(),
             files: MissingFiles::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
@@ -243,7 +221,6 @@ impl QueryExecution {
     /// The coordinator itself stood still for `lapse`, which counts toward no timeout.
     pub fn forgive(&mut self, lapse: Duration) {
         self.files.forgive(lapse);
-        self.suspicions.forgive(lapse);
     }
 
     pub fn expenses(&mut self) -> &mut Expenses {
@@ -300,14 +277,11 @@ impl QueryExecution {
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
             }
-<<<<<<< main
             Entry::Spilled { stage, join, bytes } => {
                 self.consult(cx, |planner| planner.spilled(stage, join, bytes));
-||||||| base
-=======
+            }
             Entry::Scattered(stage, join) => {
                 self.consult(cx, |planner| planner.scattered(stage, join));
->>>>>>> growth
             }
             Entry::Committed { commit, ref address, ref finished } => {
                 self.committed(cx, commit, address, finished)
@@ -411,13 +385,7 @@ impl QueryExecution {
     /// Has workers stop these attempts, and drop what they wrote.
     fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed, reason: DiscardReason) {
         for (attempt, worker) in dismissed {
-            let was_suspended = self.suspicions.forget(attempt);
-            let (outcome, reason) = match was_suspended {
-                true => (AttemptOutcome::Failed, DiscardReason::WorkerSilent),
-                false => (AttemptOutcome::Dismissed, reason),
-            };
-            self.totals.attempts_retried += u64::from(was_suspended);
-            self.trace.ended(cx.now, attempt, outcome);
+            self.trace.ended(cx.now, attempt, AttemptOutcome::Dismissed);
             self.trace.expenses.dismissed(cx.now, attempt, reason);
             cx.send(worker, Order::Cancel { query: self.term.query, attempt });
         }
@@ -498,15 +466,11 @@ impl QueryExecution {
 
     fn commit(&mut self, cx: &mut Context<'_>, id: AttemptId, finished: &Finished) {
         let Some(&attempt) = self.ledger.attempts().get(&id) else { return };
-<<<<<<< main
-        self.exclusions.note_commit();
-||||||| base
-=======
         if self.ledger.is_stale_copy(&attempt, finished.outputs[0].size.rows) {
             self.abandon(cx, id, DiscardReason::InputLost);
             return;
         }
->>>>>>> growth
+        self.exclusions.note_commit();
         self.poison.acquit(attempt.stage, attempt.slice);
         self.judge(cx, &attempt, &finished.counts);
         let address = cx.address_of(attempt.worker);

@@ -265,15 +265,6 @@ impl Expenses {
         self.discard(reason, Discarded { outputs: 1, ..Default::default() });
     }
 
-    /// A slice need not run again after all.
-    pub fn take_back(&mut self, stage: StageId, slice: usize) {
-        let Some(reason) = self.recomputing.remove(&(stage, slice)) else { return };
-        self.stages.entry(self.counted_as(stage)).and_modify(|it| it.outputs += 1);
-        self.discarded.entry(reason).and_modify(|it| it.outputs -= 1);
-        self.discarded.retain(|_, it| it.attempts + it.outputs > 0 || !it.cpu.is_zero());
-        self.costs.outputs_discarded -= 1;
-    }
-
     /// All that the `chosen` stages have committed is given up.
     pub fn discard_stages(&mut self, reason: DiscardReason, chosen: impl Fn(StageId) -> bool) {
         self.recomputing.retain(|&(stage, _), _| !chosen(stage));

@@ -69,20 +69,16 @@ pub enum Entry<'a> {
         digest: u64,
         attempts_retried: u64,
     },
-<<<<<<< main
     /// Some attempt has spilled, which may never commit or be counted.
     Spilled {
         stage: StageId,
         join: JoinId,
         bytes: Bytes,
     },
-||||||| base
-=======
     LookupOutgrown,
     /// A task of the stage could not do this join in place.
     Scattered(StageId, JoinId),
     LookupNeedsFiles(WantedKeys),
->>>>>>> growth
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,20 +7,15 @@
 //! Other modules may read its entries, but only the ledger's own methods change them. What those
 //! methods keep true is listed in [`invariants`].
 
-<<<<<<< main
-mod hot_buckets;
-||||||| base
-=======
 mod extension;
->>>>>>> growth
+mod hot_buckets;
 mod invariants;
 mod lifetimes;
 mod losses;
 mod manifests;
 mod replicas;
-mod reserves;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,27 +26,14 @@ use pivotwell_protocol::{
     StageId, Step, WorkerId,
 };
 
-<<<<<<< main
 use self::hot_buckets::HotBuckets;
-||||||| base
-=======
 pub use self::lifetimes::DROPPED;
 use self::losses::FirstSource;
->>>>>>> growth
 pub use self::losses::{Loss, Moved};
 use self::manifests::Published;
 pub use self::manifests::blocks_of;
-<<<<<<< main
-use self::replicas::Replica;
-pub use self::replicas::{copier_of, is_copier};
-use self::reserves::Reserves;
-||||||| base
-pub use self::replicas::is_copier;
-use self::replicas::{Replica, copier_of};
-=======
 pub use self::replicas::{Outputs, is_copier};
 use self::replicas::{Replica, copier_of};
->>>>>>> growth
 use crate::journal::Commit;
 use crate::locality::Locality;
 
@@ -71,17 +53,14 @@ pub struct Ledger {
     attempts: BTreeMap<AttemptId, Attempt>,
     /// The stages that have slices waiting.
     wanting: BTreeSet<StageId>,
-<<<<<<< main
-    reserves: Reserves,
-||||||| base
-=======
     /// The committed slices that are running again, or waiting to, for a second source.
     second_sources: BTreeMap<(StageId, usize), FirstSource>,
+    /// The first sources that have been replaced, each after the first attempt that cannot be reading it.
+    replaced: VecDeque<(AttemptId, FirstSource)>,
     /// Each change of an output's source that running readers may follow, in order.
     moves: Vec<Move>,
     /// The slot time of all that each worker has committed.
     work_on: BTreeMap<WorkerId, Duration>,
->>>>>>> growth
     next_attempt: AttemptId,
     /// How many more changes of a slice's state may pass before the invariants are checked again.
     changes_until_check: usize,
@@ -147,15 +126,9 @@ pub struct ExchangeEntry {
     pub outputs: Vec<OutputEntry>,
     /// The positions of the outputs that cannot be read at present.
     pub lost: BTreeSet<usize>,
-<<<<<<< main
-    /// Those of them whose slices have not been reopened. Only these need anything done about them.
-    pub unattended: BTreeSet<usize>,
-||||||| base
-=======
     /// The lost positions whose slices may not have been reopened. Placement looks only at these, so
     /// that recovery takes time linear in the loss.
     unattended: BTreeSet<usize>,
->>>>>>> growth
     /// Some of its outputs could come out differently if they were computed again.
     unrepeatable: bool,
     /// Some of its outputs have had a replica.
@@ -201,13 +174,12 @@ pub const LAST_PLANNED_STAGE: StageId = StageId(u32::MAX / 2);
 pub type Dismissed = Vec<(AttemptId, WorkerId)>;
 
 impl OutputEntry {
-<<<<<<< main
     /// A copy on standby counts, since tasks that began with it are still reading it.
     fn is_on(&self, worker: WorkerId) -> bool {
         let mut copies = self.replica.iter().chain(&self.standby);
         self.holder == worker || copies.any(|it| it.holder == worker)
-||||||| base
-=======
+    }
+
     /// Tells readers of the attempt `from` where the output is now.
     fn moved(&self, exchange: ExchangeId, from: AttemptId) -> Move {
         Move { exchange, from, to: self.attempt, holder: self.address.clone(), rows: self.rows }
@@ -218,7 +190,6 @@ impl SliceEntry {
     fn new(planned: &PlannedSlice, mean_rows: f64) -> Self {
         let weight = ((planned.rows + 1.0) / (mean_rows + 1.0)).max(LEAST_WEIGHT);
         Self { weight, ..Self::default() }
->>>>>>> growth
     }
 }
 
@@ -256,14 +227,13 @@ impl Ledger {
         &self.wanting
     }
 
-<<<<<<< main
     /// The first of them, or the first that is later than `after`. A lost worker can set thousands
     /// waiting, so it is looked up, and not walked to.
     pub fn next_wanting(&self, after: Option<StageId>) -> Option<StageId> {
         let from = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.wanting.range((from, Bound::Unbounded)).next().copied()
-||||||| base
-=======
+    }
+
     pub fn moves(&self) -> &[Move] {
         &self.moves
     }
@@ -271,7 +241,6 @@ impl Ledger {
     /// The slot time of all that `worker` has committed.
     pub fn work_on(&self, worker: WorkerId) -> Duration {
         self.work_on.get(&worker).copied().unwrap_or_default()
->>>>>>> growth
     }
 
     pub fn add_stage(&mut self, stage: Stage) {
@@ -441,17 +410,15 @@ impl Ledger {
         } else {
             self.wanting.insert(stage)
         };
-        let mut dismissed = match state {
-            SliceState::Waiting | SliceState::Running { .. } => Vec::new(),
-            _ => self.reserves.settle((stage, slice), self.next_attempt),
-        };
-        if let SliceState::Running { attempts } =
+        let SliceState::Running { attempts } =
             std::mem::replace(&mut entry.slices[slice].state, state)
-        {
-            let running = |id| Some((id, self.attempts.remove(&id)?.worker));
-            dismissed.extend(attempts.into_iter().filter_map(running));
-        }
-        dismissed
+        else {
+            return Vec::new();
+        };
+        attempts
+            .into_iter()
+            .filter_map(|id| Some((id, self.attempts.remove(&id)?.worker)))
+            .collect()
     }
 
     fn running_mut(&mut self, attempt: &Attempt) -> Option<&mut Vec<AttemptId>> {
@@ -464,11 +431,6 @@ impl Ledger {
     /// Begins an attempt at a slice that is waiting, or a further one at a slice that is running.
     pub fn begin(&mut self, attempt: Attempt) -> AttemptId {
         let id = self.next_attempt.advance();
-        self.enlist(id, attempt);
-        id
-    }
-
-    fn enlist(&mut self, id: AttemptId, attempt: Attempt) {
         match self.running_mut(&attempt) {
             Some(attempts) => attempts.push(id),
             None => drop(self.set(
@@ -478,6 +440,14 @@ impl Ledger {
             )),
         }
         self.attempts.insert(id, attempt);
+        id
+    }
+
+    /// Does not count a `pause` of `worker`, which has just ended, toward the time of its attempts.
+    pub fn discount_pause(&mut self, worker: WorkerId, pause: Duration, now: Duration) {
+        for attempt in self.attempts.values_mut().filter(|it| it.worker == worker) {
+            attempt.started_at = now.min(attempt.started_at + pause);
+        }
     }
 
     /// Gives up an attempt. Its slice waits again, unless another attempt is running it.
@@ -501,7 +471,8 @@ impl Ledger {
         now: Duration,
     ) -> Option<(Dismissed, bool)> {
         let Attempt { stage, slice, worker, started_at } = self.attempts.remove(&id)?;
-        let is_second_source = self.second_sources.contains_key(&(stage, slice));
+        let first_source = self.second_sources.get(&(stage, slice)).copied();
+        let is_second_source = first_source.is_some();
         *self.work_on.entry(worker).or_default() += counts.busy;
         let other_attempts = self.set(stage, slice, SliceState::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
@@ -514,6 +485,8 @@ impl Ledger {
         *shuffled += counts.shuffled;
         let first = entry.slices[slice].places.is_none();
         let is_result = entry.is_result();
+        // The first source of a result slice's marks has a page too, which the client may yet need.
+        self.replaced.extend(first_source.filter(|_| !is_result).map(|it| (self.next_attempt, it)));
         let places = entry.slices[slice].places.get_or_insert_default();
         for output in outputs {
             let exchange = self.exchanges.entry(output.exchange).or_default();
@@ -528,17 +501,11 @@ impl Ledger {
                 was_copied: false,
                 standby: Vec::new(),
             };
-<<<<<<< main
-            exchange.published = Published::default();
-            exchange.hot_buckets.add(worker, output);
-||||||| base
-            exchange.published = Published::default();
-=======
             match is_second_source {
                 true => exchange.published.amend(),
                 false => exchange.published = Published::default(),
             }
->>>>>>> growth
+            exchange.hot_buckets.add(worker, output);
             let place = places.iter().find(|place| place.0 == output.exchange).map(|place| place.1);
             if !entry.stage.repeats(output.exchange) {
                 exchange.unrepeatable = true;
@@ -558,15 +525,11 @@ impl Ledger {
                 let before = std::mem::replace(&mut exchange.outputs[position], committed);
                 exchange.unwritten -= usize::from(before.address.is_empty());
                 exchange.lost.remove(&position);
-<<<<<<< main
                 exchange.unattended.remove(&position);
-||||||| base
-=======
                 if is_second_source {
                     let moved = exchange.outputs[position].moved(output.exchange, before.attempt);
                     self.moves.push(moved);
                 }
->>>>>>> growth
             } else {
                 places.push((output.exchange, exchange.outputs.len()));
                 exchange.outputs.push(committed);
@@ -601,7 +564,8 @@ impl Ledger {
         let outputs = old.exchanges.values().flat_map(|exchange| &exchange.outputs);
         let running = old.attempts.iter().map(|(&id, attempt)| (id, attempt.worker));
         let committed = outputs.map(|output| (output.attempt, output.holder));
-        running.chain(committed).chain(old.reserves.all()).collect()
+        let replaced = old.replaced.iter().map(|(_, it)| (it.attempt, it.holder));
+        running.chain(committed).chain(replaced).collect()
     }
 
     /// Forgets an exchange that nothing has read. Its slices may be running again for their marks,

@@ -27,6 +27,7 @@ mod scan_task;
 mod scheduler;
 mod shares;
 mod slow_holders;
+mod stall_streak;
 mod stalls;
 mod stragglers;
 mod timeouts;

@@ -230,15 +230,6 @@ impl Releases {
     /// The client has this many rows, so workers may drop those pages. Any marks that the same
     /// attempts wrote must stay.
     pub fn consume(&mut self, cx: &mut Context<'_>, query: QueryId, rows: Rows, ledger: &Ledger) {
-<<<<<<< main
-||||||| base
-        let results = ledger.stages().values().filter(|entry| entry.is_result());
-        let marked =
-            results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
-=======
-        let results = ledger.stages().values().filter(|entry| entry.is_result());
-        let marked = results.flat_map(|entry| entry.stage.fragment.side_sinks()).next().is_some();
->>>>>>> growth
         while let Some(had) = self.unconsumed.pop_front_if(|it| it.through <= rows) {
             self.consumed = had.through;
             self.consumed_bytes += had.page.size.bytes;

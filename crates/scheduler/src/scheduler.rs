@@ -11,14 +11,8 @@ use std::time::Duration;
 use pivotwell_planner::Capacity;
 use pivotwell_protocol::profile::{DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
-<<<<<<< main
-    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, Wear, WorkerId,
-||||||| base
-    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, WorkerId,
-=======
-    Error, Failure, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits,
+    Error, Failure, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, Wear,
     WorkerId,
->>>>>>> growth
 };
 
 use self::scratch::ScratchSpace;
@@ -277,19 +271,14 @@ impl Scheduler {
     }
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
-<<<<<<< main
         let absence = self.workers.hear(worker, self.now);
         if let Some(lost) = absence.lost_to_stalls {
             self.with_each_query(actions, |execution, cx| execution.weigh_stalls(cx, worker, lost));
         }
-        if absence.was_silent {
-||||||| base
-        if self.workers.hear(worker, self.now) {
-            self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
-=======
-        if self.workers.hear(worker, self.now) {
->>>>>>> growth
-            self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
+        if let Some(silence) = absence.silence {
+            self.with_each_query(actions, |execution, cx| {
+                execution.end_silence(cx, worker, silence)
+            });
         }
         match report {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
@@ -314,8 +303,13 @@ impl Scheduler {
                         execution.used(cx, worker, usage)
                     });
                 }
+                for (query, error) in heartbeat.evicted_from_memory {
+                    self.with_query(query, actions, |execution, _| execution.fail(error));
+                }
                 for (query, error) in heartbeat.evicted {
-                    self.disk_full(worker, (query, None), error, actions);
+                    if !self.disk_full(worker, (query, None), actions) {
+                        self.with_query(query, actions, |execution, _| execution.fail(error));
+                    }
                 }
                 for reader in &heartbeat.stalled_readers {
                     self.with_query(reader.query, actions, |execution, cx| {
@@ -334,10 +328,10 @@ impl Scheduler {
                 if self.workers.update(worker, |worker| worker.running.remove(&(query, attempt)))
                     == Some(true)
                 {
-                    if let Err(Failure::Query(error)) = &outcome
+                    if let Err(Failure::Query(error) | Failure::Outgrown(error)) = &outcome
                         && error.state == SqlState::DISK_FULL
                     {
-                        self.disk_full(worker, (query, Some(attempt)), error.clone(), actions);
+                        self.disk_full(worker, (query, Some(attempt)), actions);
                     }
                     let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
                     self.with_query(query, actions, |execution, cx| {
@@ -392,17 +386,11 @@ impl Scheduler {
     }
 
     fn remove_worker(&mut self, worker: WorkerId, actions: &mut Vec<Action>) {
-<<<<<<< main
-        if let Some(Worker { hello, draining, .. }) = self.workers.remove(worker) {
+        if let Some(Worker { hello, draining, .. }) = self.workers.remove(worker, self.now) {
             match draining {
                 true => self.vanished.remove(&hello.name),
                 false => self.vanished.insert(hello.name),
             };
-||||||| base
-        if self.workers.remove(worker).is_some() {
-=======
-        if self.workers.remove(worker, self.now).is_some() {
->>>>>>> growth
             actions.push(Action::Disconnect { worker });
             self.with_each_query(actions, |execution, cx| execution.worker_left(cx, worker));
         }
@@ -441,19 +429,7 @@ impl Scheduler {
     }
 
     fn tick(&mut self, actions: &mut Vec<Action>) {
-<<<<<<< main
-        let (silent, dead) = self.workers.overdue(self.now);
-        for worker in silent {
-            self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
-        }
-||||||| base
-        let (silent, dead) = self.workers.overdue(self.now);
-        for worker in silent {
-            self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
-        }
-=======
         let dead = self.workers.overdue(self.now);
->>>>>>> growth
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
         let awaits = self.workers.orders_to_await(self.now).into_iter();
         actions.extend(awaits.map(|(worker, order)| Action::Send { worker, order }));
@@ -473,23 +449,12 @@ impl Scheduler {
                 .with_hint("Start a worker, and look at system.workers.");
             self.with_each_query(actions, |execution, _| execution.fail(error.clone()));
         }
-<<<<<<< main
-        let leavers = self.workers.iter().filter(|(_, it)| it.draining).map(|(id, _)| id);
-        let leavers: Vec<_> = leavers.collect();
-||||||| base
-=======
         let draining = self.workers.iter().filter(|(_, it)| it.draining).map(|(id, _)| id);
         let (draining, queries) = (draining.collect::<Vec<_>>(), self.running.len());
->>>>>>> growth
         self.with_each_query(actions, |execution, cx| {
-<<<<<<< main
-            leavers.iter().for_each(|&leaver| execution.prepare_for_leaving(cx, leaver));
-            execution.tend_suspicions(cx);
-||||||| base
-=======
+            draining.iter().for_each(|&leaver| execution.prepare_for_leaving(cx, leaver));
             execution.take_precautions(cx, &draining, queries);
             execution.tend_late_holders(cx);
->>>>>>> growth
             execution.tend_takeover(cx);
             execution.search_for_files(cx);
         });
@@ -505,30 +470,6 @@ impl Scheduler {
         for (worker, detours) in self.workers.review_links(self.now) {
             actions.push(Action::Send { worker, order: Order::Detours(detours) });
         }
-<<<<<<< main
-        for &worker in before.difference(&cut_off) {
-            if self.workers.get(worker).is_some_and(Worker::takes_work) {
-                self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
-            }
-        }
-        for &worker in cut_off.iter().filter(|_| cut_off.len() > 1) {
-            if before.len() <= 1 || !before.contains(&worker) {
-                self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
-            }
-        }
-||||||| base
-        for &worker in before.difference(&cut_off) {
-            if self.workers.get(worker).is_some_and(Worker::takes_work) {
-                self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
-            }
-        }
-        for &worker in cut_off.iter().filter(|_| cut_off.len() > 1) {
-            if before.len() <= 1 || !before.contains(&worker) {
-                self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
-            }
-        }
-=======
->>>>>>> growth
     }
 
     /// Takes a place back on each worker that has more long tasks than it has places for.

@@ -15,17 +15,11 @@
 //! Lengths are guesses, so a query may still be waiting when it should have ended. Were it then first
 //! in line, a crowd of such queries would be served as they came, long or short. So no rank falls
 //! below a part of the query's whole length, and an overdue query keeps its part of the division
-<<<<<<< main
 //! instead. Those who go ahead of it run up a debt, until it is their turn to wait. Ever new users have
 //! no debts, so that part also shrinks with all that has been borrowed since the query was due.
-||||||| base
-//! instead. Those who go ahead of it run up a debt, until it is their turn to wait.
-=======
-//! instead. Those who go ahead of it run up a debt, until it is their turn to wait.
 //!
 //! A report that is due would still hold up each query of a tenth of a second for its whole last
 //! second. So a short query has a *head start*, unless its user already has many others.
->>>>>>> growth
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,11 +30,8 @@ use pivotwell_protocol::QueryId;
 /// A query that has just become overdue ranks no sooner than a new one that is this many times shorter.
 const MOST_OVERTAKING: f64 = 4.0;
 
-<<<<<<< main
 /// That factor grows by this one whenever it has been overtaken for as long again as it should have taken.
 const OVERTAKING_WHEN_LATE: f64 = 4.0;
-||||||| base
-=======
 /// The shortest queries rank this many times sooner than the division alone would have them.
 const HEAD_START: f64 = 32.0;
 /// The head start shrinks to nothing for a query that needs the whole cluster for this long...
@@ -51,7 +42,6 @@ const LAST_STRETCH: Duration = Duration::from_millis(10);
 const MANY_QUERIES: f64 = 8.0;
 /// The most slot time that a lookup needs.
 const LOOKUP: Duration = Duration::from_millis(25);
->>>>>>> growth
 
 /// Where a query stands in line. The least goes first.
 pub type Rank = (Duration, QueryId);

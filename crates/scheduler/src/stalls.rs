@@ -1,62 +1,5 @@
-<<<<<<< main
-//! Notices a worker that stands still for most of the time, but never for good, as one that thrashes does.
-//!
-//! Each of its stalls is worth waiting out. All of them together are not.
-
-use std::time::Duration;
-
-/// Readers bear a shorter silence, and so call the holder slow themselves.
-const SHORTEST_STALL: Duration = Duration::from_millis(300);
-const FEWEST_BEATS: u32 = 3;
-/// A streak of fewer stalls, or a shorter one, may be chance.
-const FEWEST_STALLS: u32 = 3;
-const LEAST_LOST: Duration = Duration::from_secs(2);
-
-/// Stalls in a row, after none of which the worker has run for as long as it had stood still.
-#[derive(Clone, Debug, Default)]
-pub struct StallStreak {
-    stalls: u32,
-    lost: Duration,
-    /// The streak is over once the worker has run for this much longer.
-    until_over: Duration,
-}
-
-impl StallStreak {
-    /// A worker with this `beat` has spoken after a `silence`. If that prolongs a streak which is no
-    /// chance, returns the time that the streak has cost.
-    pub fn observe(&mut self, silence: Duration, beat: Duration) -> Option<Duration> {
-        if silence > SHORTEST_STALL.max(beat * FEWEST_BEATS) {
-            *self =
-                Self { stalls: self.stalls + 1, lost: self.lost + silence, until_over: silence };
-            return (self.stalls >= FEWEST_STALLS && self.lost >= LEAST_LOST).then_some(self.lost);
-        }
-        match self.until_over.checked_sub(silence) {
-            Some(left) => self.until_over = left,
-            None => *self = Self::default(),
-        }
-        None
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn run11_only_a_worker_that_mostly_stands_still_has_a_streak() {
-        let beat = Duration::from_millis(100);
-        let first_verdict = |stalled: u32, awake: u32| {
-            let mut streak = StallStreak::default();
-            (1..100).find(|_| {
-                (0..awake).for_each(|_| assert_eq!(streak.observe(beat, beat), None));
-                streak.observe(beat * stalled, beat).is_some()
-            })
-        };
-        assert_eq!([first_verdict(10, 1), first_verdict(5, 0)], [Some(3), Some(4)]);
-        assert_eq!([first_verdict(15, 16), first_verdict(2, 0)], [None; 2]);
-||||||| base
-=======
 //! What late holders have cost one query, and so how much it may spend on second sources for them.
+//! It also remembers the silences that have ended by themselves, which make it wait longer for the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,12 +7,15 @@ use std::time::Duration;
 use pivotwell_protocol::{StageId, WorkerId};
 
 use crate::fading::Fading;
+use crate::slow_holders::SPARED_DIVISOR;
 
 /// Blame a holder only if two workers wait for it. With one, the link or the reader may be slow.
 const FEWEST_READERS: usize = 2;
 /// A holder that has stalled nobody for this long is forgiven. Readers often cease to stall for a
 /// while just because second sources have their cores.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
+/// The longest grace after one false alarm. It doubles with each, up to twice the longest of them.
+const FIRST_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub struct Stalls {
@@ -77,6 +23,14 @@ pub struct Stalls {
     accounts: BTreeMap<WorkerId, Account>,
     /// The silent holders whose outputs the query no longer waits for.
     done_without: BTreeSet<WorkerId>,
+    /// The holders that [keep stalling](crate::stall_streak), and until when the query does without each.
+    stalling: BTreeMap<WorkerId, Duration>,
+    /// The query's workers that are silent now, and how often any has been.
+    silent: BTreeSet<WorkerId>,
+    alarms: u32,
+    /// For how long the work of a silent worker is waited for, whatever that costs.
+    grace: Duration,
+    longest_silence: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -131,10 +85,64 @@ impl Stalls {
         self.done_without.insert(holder)
     }
 
+    pub fn does_without_any(&self) -> bool {
+        !self.done_without.is_empty() || !self.stalling.is_empty()
+    }
+
+    pub fn note_silent(&mut self, worker: WorkerId) {
+        self.alarms += u32::from(self.silent.insert(worker));
+    }
+
+    /// `worker` has spoken after this `silence`.
+    pub fn note_false_alarm(&mut self, worker: WorkerId, silence: Duration) {
+        if self.silent.remove(&worker) && !self.keeps_stalling(worker) {
+            self.grace = (2 * silence).clamp(self.grace, FIRST_GRACE.max(2 * self.grace));
+            self.longest_silence = silence.max(self.longest_silence);
+        }
+    }
+
+    pub fn is_in_grace(&self, worker: WorkerId, silence: Duration) -> bool {
+        silence < self.grace && !self.keeps_stalling(worker)
+    }
+
+    pub fn have_recurred(&self) -> bool {
+        self.alarms > 1
+    }
+
+    /// Whether a `silence` is not yet much longer than others that have ended.
+    pub fn may_be_a_stall(&self, silence: Duration) -> bool {
+        silence < 2 * self.longest_silence
+    }
+
+    pub fn keeps_stalling(&self, holder: WorkerId) -> bool {
+        self.stalling.contains_key(&holder)
+    }
+
+    /// Whether the query may do without one more of so many `workers` for its stalls.
+    pub fn can_spare_one_of(&self, workers: usize) -> bool {
+        self.stalling.len() < (workers / SPARED_DIVISOR).max(1)
+    }
+
+    pub fn note_stalling(&mut self, holder: WorkerId, until: Duration) {
+        self.stalling.insert(holder, until);
+    }
+
+    /// The holders that kept stalling, and are now to be judged anew.
+    pub fn take_pardoned(&mut self, now: Duration) -> Vec<WorkerId> {
+        self.stalling.extract_if(.., |_, until| *until <= now).map(|(holder, _)| holder).collect()
+    }
+
     /// The holder has spoken again. Its silence is not held against it as slowness.
     pub fn welcome_back(&mut self, holder: WorkerId) {
         self.done_without.remove(&holder);
         self.accounts.remove(&holder);
+    }
+
+    /// The worker has left.
+    pub fn forget(&mut self, worker: WorkerId) {
+        self.done_without.remove(&worker);
+        self.stalling.remove(&worker);
+        self.silent.remove(&worker);
     }
 }
 
@@ -147,6 +155,5 @@ impl Account {
     pub fn pay(&mut self, seconds: f64, now: Duration) -> bool {
         self.balance.add(-seconds, now);
         !std::mem::replace(&mut self.has_spent, true)
->>>>>>> growth
     }
 }

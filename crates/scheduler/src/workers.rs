@@ -16,17 +16,9 @@ use crate::links::{Links, choose_detours};
 use crate::restarts::LONGEST_RESTART;
 use crate::ring::Ring;
 use crate::shares::CostCalibration;
-<<<<<<< main
-use crate::shares::Shares;
-use crate::slow_holders::Rests;
-use crate::stalls::StallStreak;
-||||||| base
-use crate::shares::Shares;
-use crate::slow_holders::Rests;
-=======
 use crate::shares::{Length, Shares};
 use crate::slow_holders::{Rests, SPARED_DIVISOR};
->>>>>>> growth
+use crate::stall_streak::StallStreak;
 use crate::stragglers::Slowness;
 use crate::timeouts::{self, SilenceTimeout};
 
@@ -100,14 +92,9 @@ pub struct Worker {
     /// The number of the last task that it was sent, among those of all workers.
     last_task: u64,
     pub(crate) heard_at: Duration,
-<<<<<<< main
     stalls: StallStreak,
-||||||| base
-    heard_at: Duration,
-=======
     /// After a silence it has as long again to serve the readers that have queued up.
     catches_up_until: Duration,
->>>>>>> growth
     /// As it was last told.
     pub pace: Pace,
 }
@@ -115,7 +102,8 @@ pub struct Worker {
 /// What a worker's sign of life has put an end to.
 #[derive(Default)]
 pub struct Absence {
-    pub was_silent: bool,
+    /// Its length, if the worker had been found silent.
+    pub silence: Option<Duration>,
     /// Set if it was one of a [`StallStreak`].
     pub lost_to_stalls: Option<Duration>,
 }
@@ -186,6 +174,10 @@ impl Worker {
         self.running.len() as u32 + self.running_for_others < self.hello.slots.max(1)
     }
 
+    pub(crate) fn silence(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.heard_at)
+    }
+
     pub(crate) fn is_catching_up(&self, now: Duration) -> bool {
         now < self.catches_up_until
     }
@@ -193,7 +185,7 @@ impl Worker {
     /// Whether it has missed a few heartbeats. That is far too soon to do without its outputs, but a
     /// short query should not wait to find out, so tasks go elsewhere and its own are raced.
     pub(crate) fn is_quiet(&self, now: Duration) -> bool {
-        now.saturating_sub(self.heard_at) > self.pace.beat * BEATS_UNTIL_QUIET
+        self.silence(now) > self.pace.beat * BEATS_UNTIL_QUIET
     }
 
     pub fn takes_work(&self) -> bool {
@@ -414,12 +406,8 @@ impl Workers {
                 slowness: Slowness::default(),
                 last_task: 0,
                 heard_at: now,
-<<<<<<< main
                 stalls: StallStreak::default(),
-||||||| base
-=======
                 catches_up_until: now,
->>>>>>> growth
                 pace: Pace::default(),
             },
         );
@@ -438,7 +426,6 @@ impl Workers {
         self.restarting.values().any(|&until| now < until)
     }
 
-<<<<<<< main
     /// The memory of each worker that is silent or may be restarting, and so may soon take work again.
     pub fn expected_back(&self, now: Duration) -> impl Iterator<Item = Bytes> {
         let away = self.all.values().filter(|it| it.liveness == Liveness::Silent || it.draining);
@@ -446,10 +433,6 @@ impl Workers {
         away.map(|it| it.hello.memory_budget).chain(departed.map(|it| it.0))
     }
 
-    pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
-||||||| base
-    pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
-=======
     /// How many workers will probably be lost without warning `within` this time.
     pub fn expected_losses(&self, within: Duration, now: Duration) -> f64 {
         let usual_rate = self.all.len() as f64 / USUAL_LIFE.as_secs_f64();
@@ -457,7 +440,6 @@ impl Workers {
     }
 
     pub fn remove(&mut self, id: WorkerId, now: Duration) -> Option<Worker> {
->>>>>>> growth
         self.leaving.remove(&id);
         self.silent.remove(&id);
         self.update(id, |worker| worker.liveness = Liveness::Silent);
@@ -517,21 +499,10 @@ impl Workers {
     /// Notes a sign of life.
     pub fn hear(&mut self, id: WorkerId, now: Duration) -> Absence {
         let count = self.all.len();
-<<<<<<< main
         let Some(worker) = self.all.get_mut(&id) else { return Absence::default() };
         let silence = now.saturating_sub(replace(&mut worker.heard_at, now));
         self.silence_timeout.observe(silence, now, count);
         let lost_to_stalls = worker.stalls.observe(silence, worker.pace.beat);
-||||||| base
-        let Some(worker) = self.all.get_mut(&id) else { return false };
-        self.silence_timeout.observe(now.saturating_sub(worker.heard_at), now, count);
-        worker.heard_at = now;
-=======
-        let Some(worker) = self.all.get_mut(&id) else { return false };
-        let silence = now.saturating_sub(worker.heard_at);
-        self.silence_timeout.observe(silence, now, count);
-        worker.heard_at = now;
->>>>>>> growth
         let was_silent = worker.liveness == Liveness::Silent;
         if was_silent {
             worker.catches_up_until = now + silence;
@@ -539,7 +510,7 @@ impl Workers {
             self.update(id, |worker| worker.liveness = Liveness::Active);
             self.links.forget_calls_to(id);
         }
-        Absence { was_silent, lost_to_stalls }
+        Absence { silence: was_silent.then_some(silence), lost_to_stalls }
     }
 
     /// Does not hold against the workers a time during which the coordinator was not listening.

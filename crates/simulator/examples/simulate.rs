@@ -1,6 +1,5 @@
-//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers, with failovers, with
-//! poison, with hazards, with draws, with stalls and with thrashing, and prints what they reached or
-//! which ones failed.
+//! `simulate FIRST COUNT` plays that many seeds, each in all the ways of [`KINDS`], and prints what they
+//! reached or which ones failed.
 
 use std::process::ExitCode;
 

@@ -80,7 +80,6 @@ pub fn simulate_draws(seed: u64) -> Result<Coverage, String> {
     played.map_err(|broken| format!("with draws, seed {seed}: {broken}"))
 }
 
-<<<<<<< main
 /// Workers stall in turn without end, and tasks may be longer than the time between two stalls. Two
 /// seeds in three have no other fault, and must end within a few times their calm run's time.
 pub fn simulate_stalls(seed: u64) -> Result<Coverage, String> {
@@ -125,8 +124,8 @@ pub fn simulate_thrashing(seed: u64) -> Result<Coverage, String> {
     }
     let played = world::World::new(scenario, random).run();
     played.map_err(|broken| format!("with {stalls:?}, seed {seed}: {broken}"))
-||||||| base
-=======
+}
+
 /// Queries whose columns may be fetched late. In half of the seeds, coordinators fail too.
 pub fn simulate_late_columns(seed: u64) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
@@ -158,7 +157,7 @@ fn play_lookups(seed: u64, has_bounds: bool) -> Result<Coverage, String> {
         (scenario.workers, scenario.faults, scenario.troubles) = (3, 8, 8);
         scenario.strike = |_| faults::Strike {
             fault: faults::Fault::Crash { noticed: true },
-            duration: std::time::Duration::ZERO,
+            duration: Duration::ZERO,
         };
     }
     for case in &mut scenario.cases {
@@ -201,34 +200,23 @@ pub fn simulate_in_place(seed: u64) -> Result<Coverage, String> {
     }
     let played = world::World::new(scenario, random).run();
     played.map_err(|broken| format!("with joins in place, seed {seed}: {broken}"))
->>>>>>> growth
 }
 
 /// All the ways to play a seed.
-<<<<<<< main
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 8] = [
-||||||| base
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 6] = [
-=======
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 11] = [
->>>>>>> growth
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 13] = [
     simulate,
     simulate_takeovers,
     simulate_failovers,
     simulate_poison,
     simulate_hazards,
     simulate_draws,
-<<<<<<< main
     simulate_stalls,
     simulate_thrashing,
-||||||| base
-=======
     simulate_late_columns,
     simulate_lookups,
     simulate_own_keys,
     simulate_in_place,
     simulate_lookups_in_rounds,
->>>>>>> growth
 ];
 
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {

@@ -9,14 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use itertools::Itertools;
-<<<<<<< main
 use pivotwell_protocol::{Bytes, Error, QueryId, Result};
-||||||| base
-use pivotwell_protocol::{Bytes, Error, Result};
-=======
-use pivotwell_protocol::{Bytes, Error, Result};
-use pivotwell_scheduler::WIDEST_WINDOW;
->>>>>>> growth
 use serde::{Deserialize, Serialize};
 
 use super::{Driver, Owned};
@@ -27,7 +20,6 @@ const ROUND: Duration = Duration::from_millis(200);
 const UNREAD_AFTER: Duration = Duration::from_secs(1);
 const SMALL_PROGRAM: Bytes = Bytes::kib(256);
 
-<<<<<<< main
 /// What one query counts toward its user's `max_spool`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SpoolUse {
@@ -36,14 +28,6 @@ pub struct SpoolUse {
     results: Bytes,
     is_unread: bool,
     program: Bytes,
-||||||| base
-=======
-/// What counts against `max_spool`, by user. Each of the two may take that much.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct SpoolUse {
-    results: HashMap<String, Bytes>,
-    programs: HashMap<String, Bytes>,
->>>>>>> growth
 }
 
 /// Keeps each user within `max_spool`, by ending their largest unread results.
@@ -55,31 +39,12 @@ pub fn start_eviction(engine: &Arc<Engine>) -> Result<()> {
 
 fn limit_spool(engine: &Weak<Engine>) {
     while let Some(engine) = engine.upgrade() {
-<<<<<<< main
         let all = engine.driver.spool_use_in_cluster();
         for (user, queries) in all.iter().into_group_map_by(|it| &it.user) {
             let limit = engine.quotas.limits(user).spool;
             let mut held: Bytes = queries.iter().map(|it| it.results).sum();
             let unread = queries.iter().filter(|it| it.is_unread && it.results.0 > 0);
             for largest in unread.sorted_by_key(|it| (it.results, it.query)).rev() {
-||||||| base
-        for (user, queries) in by_user(&engine.driver) {
-            let (limit, mut held) = (engine.quotas.limits(&user).spool, total(&queries));
-            let unread = queries.iter().filter(|(it, _)| it.spooled.unread_for() > UNREAD_AFTER);
-            for (owned, bytes) in unread {
-=======
-        for (user, mut queries) in by_user(&engine.driver) {
-            // Slices that are running when a client pauses all arrive, and may overfill its window by
-            // any amount. That must not end a user's only result, so the largest counts as one window.
-            if let Some((_, largest)) = queries.first_mut() {
-                *largest = WIDEST_WINDOW.min(*largest);
-            }
-            let elsewhere = engine.driver.spool_elsewhere.lock().results.get(&user).copied();
-            let limit = engine.quotas.limits(&user).spool;
-            let mut held = total(&queries) + elsewhere.unwrap_or_default();
-            let unread = queries.iter().filter(|(it, _)| it.spooled.unread_for() > UNREAD_AFTER);
-            for (owned, bytes) in unread {
->>>>>>> growth
                 if held <= limit {
                     break;
                 }
@@ -96,7 +61,6 @@ fn limit_spool(engine: &Weak<Engine>) {
 }
 
 impl Driver {
-<<<<<<< main
     /// Of this coordinator's queries.
     pub fn spool_use(&self) -> Vec<SpoolUse> {
         let of = |owned: Arc<Owned>| SpoolUse {
@@ -117,31 +81,6 @@ impl Driver {
     fn spool_use_in_cluster(&self) -> Vec<SpoolUse> {
         let elsewhere = self.spool_use_elsewhere.lock().clone();
         self.spool_use().into_iter().chain(elsewhere).unique_by(|it| it.query).collect()
-||||||| base
-=======
-    pub fn spool_use(&self) -> SpoolUse {
-        let results = by_user(self).into_iter().map(|(user, queries)| (user, total(&queries)));
-        let open = self.terms.all().into_iter();
-        let programs = open.filter_map(|it| Some((it.user.clone(), *it.program_bytes.get()?)));
-        SpoolUse { results: results.collect(), programs: programs.into_grouping_map().sum() }
-    }
-
-    /// Takes up what the other coordinators say, each after its id. A user's results count here only
-    /// from those who hold less of them. So the one that holds most ends some, and not all at once.
-    pub fn note_spool_elsewhere(&self, own_id: u64, others: &[(u64, &SpoolUse)]) {
-        let (own, mut sum) = (self.spool_use(), SpoolUse::default());
-        for (id, other) in others {
-            for (user, &bytes) in &other.programs {
-                *sum.programs.entry(user.clone()).or_default() += bytes;
-            }
-            for (user, &bytes) in &other.results {
-                if own.results.get(user).is_some_and(|&own| (bytes, *id) < (own, own_id)) {
-                    *sum.results.entry(user.clone()).or_default() += bytes;
-                }
-            }
-        }
-        *self.spool_elsewhere.lock() = sum;
->>>>>>> growth
     }
 
     /// Fails if the programs of the user's queries would take more room than their results may.
@@ -150,18 +89,8 @@ impl Driver {
             return Ok(());
         }
         let limit = self.scheduler.lock().limits_of(&owned.user).spool;
-<<<<<<< main
         let own = self.spool_use_in_cluster().into_iter().filter(|it| it.user == owned.user);
         match own.map(|it| it.program).sum::<Bytes>() <= limit {
-||||||| base
-        let own = self.terms.all().into_iter().filter(|it| it.user == owned.user);
-        match own.filter_map(|it| it.program_bytes.get().copied()).sum::<Bytes>() <= limit {
-=======
-        let own = self.terms.all().into_iter().filter(|it| it.user == owned.user);
-        let elsewhere = self.spool_elsewhere.lock().programs.get(&owned.user).copied();
-        let programs = own.filter_map(|it| it.program_bytes.get().copied()).chain(elsewhere);
-        match programs.sum::<Bytes>() <= limit {
->>>>>>> growth
             true => Ok(()),
             false => Err(exceeded(
                 "the constants of open queries take too much room",

@@ -1,21 +1,25 @@
-//! Bounds the memory that open queries take for the lists of their files.
+//! Bounds the memory that open queries take for the lists of their external files. A stored table's list
+//! is shared by all queries, and does not count.
 
 use pivotwell_planner::query::Query;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
+use pivotwell_snapshot::SnapshotName;
 
 use super::{Driver, Owned};
 
 /// About what a query keeps for each, in its plan and its slices.
-const BYTES_A_ROW_GROUP: usize = 170;
-const BYTES_A_FILE: usize = 500;
+const BYTES_A_ROW_GROUP: u64 = 170;
+const BYTES_A_FILE: u64 = 500;
 /// A query with no more than this is never refused.
 const SMALL: Bytes = Bytes::mib(1);
 
 impl Driver {
     pub(super) fn admit_file_lists(&self, owned: &Owned, query: &Query) -> Result<()> {
-        let files = query.tables.iter().flat_map(|table| &table.files);
-        let each = files.map(|file| BYTES_A_FILE + BYTES_A_ROW_GROUP * file.row_groups.len());
-        let wanted = Bytes(each.sum::<usize>() as u64);
+        let lists = query.tables.iter().map(|table| &table.files);
+        let own = lists.filter(|it| !matches!(it.name(), SnapshotName::Stored { .. }));
+        let sizes = own.map(|it| it.files().summary());
+        let each = sizes.map(|it| BYTES_A_FILE * it.files + BYTES_A_ROW_GROUP * it.row_groups);
+        let wanted = Bytes(each.sum());
         if wanted <= SMALL {
             return Ok(());
         }

@@ -1,15 +1,9 @@
 //! What a query began with: part 0 of its journal.
 //!
 //! A new owner plans from this and never from the SQL, so the files, the statistics and `now()` are
-<<<<<<< main
-//! the ones that the first owner pinned. All but the version is compressed, since lists of files are long.
-||||||| base
-//! the ones that the first owner pinned.
-=======
-//! the ones that the first owner pinned. Of a stored table it has only the revision.
->>>>>>> growth
+//! the ones that the first owner pinned. Of a stored table it has only the revision. All but the version
+//! is compressed, since lists of external files are long.
 
-use std::collections::HashSet;
 use std::io::BufWriter;
 use std::sync::Arc;
 
@@ -20,14 +14,8 @@ use arrow::ipc::writer::DictionaryTracker;
 use pivotwell_catalog::Catalog;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
-<<<<<<< main
-use pivotwell_protocol::{Error, FileId, Result, Settings, SqlState};
-||||||| base
-use pivotwell_protocol::{Error, Result, Settings, SqlState};
-=======
 use pivotwell_protocol::{Error, QueryId, Result, Settings, SqlState};
 use pivotwell_snapshot::SnapshotName;
->>>>>>> growth
 use pivotwell_transport::control;
 use serde::{Deserialize, Serialize};
 
@@ -94,9 +82,13 @@ impl Origin {
     }
 }
 
-/// Those that the query with this origin reads. If it cannot be decoded, nobody can go on with it.
-pub fn stored_files_of(encoded: &[u8]) -> HashSet<FileId> {
+/// The tables that the query with this origin reads, each with its revision. If it cannot be decoded,
+/// nobody can go on with it.
+pub fn stored_tables_of(encoded: &[u8]) -> Vec<(i64, u64)> {
     let tables = Origin::decode(encoded).map(|(origin, _)| origin.query.tables).unwrap_or_default();
-    let files = tables.iter().flat_map(|table| &table.files);
-    files.filter_map(|it| Some(it.file.stored.as_ref()?.id)).collect()
+    let stored = tables.iter().filter_map(|it| match *it.files.name() {
+        SnapshotName::Stored { table, revision, .. } => Some((table, revision)),
+        SnapshotName::Inline | SnapshotName::Listed { .. } => None,
+    });
+    stored.collect()
 }

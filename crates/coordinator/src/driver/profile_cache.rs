@@ -162,17 +162,9 @@ impl Driver {
         saved
     }
 
-<<<<<<< main
     /// With a running query's totals of the same moment.
     fn draw(&self, query: QueryId) -> Result<Option<(SavedProfile, Option<Totals>)>> {
-        let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
-||||||| base
-    fn draw(&self, query: QueryId) -> Result<Option<SavedProfile>> {
-        let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
-=======
-    fn draw(&self, query: QueryId) -> Result<Option<SavedProfile>> {
         let ended = self.profile_cache.unsaved.lock().all.get(&query).cloned();
->>>>>>> growth
         let drawing = std::panic::AssertUnwindSafe(|| match ended {
             Some(ended) => {
                 Some((ended.trace.profile(&ended.planner, ended.at)?, ended.at, ended.epoch, None))

@@ -304,14 +304,8 @@ impl Stream for RunningQuery {
 impl Drop for RunningQuery {
     fn drop(&mut self) {
         if self.last.is_none() {
-<<<<<<< main
-            // This may overtake the report of a takeover, after which workers must keep the outputs.
-||||||| base
-            let (term, error) = (self.owned.term, Error::cancelled());
-=======
             // This report can overtake that of whoever stopped the query, so it gives the same reason.
             // After a takeover, a cancellation would make the workers drop what the next owner needs.
->>>>>>> growth
             let error = self.owned.stopped.get().cloned().unwrap_or_else(Error::cancelled);
             let term = self.owned.term;
             self.driver.tell_as(term, Event::Stopped { query: term.query, error });

@@ -35,18 +35,10 @@ pub struct Owned {
     pub hides_rows: AtomicBool,
     /// It can be taken over.
     pub recoverable: bool,
-<<<<<<< main
     /// Its client would lose its answer or its transaction if it were sent to another coordinator.
     pub is_tied: AtomicBool,
-    pub stopped: StopReason,
-||||||| base
-    /// Why it was stopped from outside its session. Its reader gets no more rows.
-    pub stopped: OnceLock<Error>,
-=======
     pub journal: DeferredJournal,
-    /// Why it was stopped from outside its session. Its reader gets no more rows.
-    pub stopped: OnceLock<Error>,
->>>>>>> growth
+    pub stopped: StopReason,
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
     pub cancelled: CancellationToken,
 }
@@ -126,12 +118,8 @@ impl Terms {
             rows_written: Mutex::default(),
             hides_rows: AtomicBool::new(false),
             recoverable,
-<<<<<<< main
             is_tied: AtomicBool::new(term == Term::first(term.query)),
-||||||| base
-=======
             journal: DeferredJournal::default(),
->>>>>>> growth
             stopped,
             cancelled,
         });

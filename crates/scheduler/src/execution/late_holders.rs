@@ -2,11 +2,16 @@
 //!
 //! There is one rule: spend on doing without the worker about as much as waiting for it has cost. So a
 //! short pause costs only its own time, and a long one at most about twice that of a loss. Nothing is
-//! deleted and no reader is stopped. Outputs get second sources, and running readers turn to those.
+//! deleted while it is read, and no reader is stopped. Outputs get second sources, and running readers turn to those.
 //!
 //! A holder that answers pays for each second source with the slot time that its readers have lost. A
 //! silent one needs no such account: its second sources run only while it is silent and holds the
 //! query up, and are called off when it speaks.
+//!
+//! Cost alone would not end a query whose workers stall in turn: its attempts may never grow older than
+//! a stall, and its exchanges may never be whole. So each false alarm lengthens the query's *grace*, for
+//! which a silent worker's work is simply waited for. A worker that hardly does anything but stall has no
+//! grace, and its second sources go on when it speaks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -51,7 +56,11 @@ impl QueryExecution {
         let own = on.running.iter().filter(|(query, _)| *query == self.term.query);
         let stalled = own.filter(|(_, attempt)| reader.attempt.is_none_or(|it| it == *attempt));
         for attempt in stalled.filter_map(|(_, attempt)| self.ledger.attempts().get(attempt)) {
-            if holder.cut_off || !self.reads_a_share(attempt) {
+            let is_hot = || {
+                self.reads_a_share(attempt)
+                    || self.ledger.serves_hot_bucket(id, attempt, cx.workers.count())
+            };
+            if holder.cut_off || !is_hot() {
                 self.stalls.charge(id, (attempt.stage, worker), lost, cx.now);
             }
         }
@@ -96,10 +105,17 @@ impl QueryExecution {
             self.relieve(cx, holder, &stages);
         }
         for holder in self.stalls.take_forgiven(cx.now) {
-            if cx.is(holder, Liveness::Active) {
+            if cx.is(holder, Liveness::Active) && !self.stalls.keeps_stalling(holder) {
                 self.call_off_second_sources(cx, holder, DiscardReason::WorkerSlow);
             }
         }
+        for holder in self.stalls.take_pardoned(cx.now) {
+            if cx.is(holder, Liveness::Active) {
+                self.welcome_back(cx, holder);
+            }
+        }
+        let replaced = self.ledger.drop_replaced();
+        self.dismiss(cx, replaced, DiscardReason::InputLost);
         if let moves @ [_, ..] = self.ledger.moves() {
             for attempt in self.ledger.attempts().values() {
                 self.deployment.tell_moves(cx, attempt.worker, self.term.query, moves);
@@ -114,7 +130,13 @@ impl QueryExecution {
         let is_held_up = !stalled.is_empty() && stalled.len() * STALLED_DIVISOR >= heard;
         for id in cx.workers.silent().clone() {
             let Some(worker) = cx.workers.get(id) else { continue };
-            let (heard_at, silence) = (worker.heard_at, cx.now.saturating_sub(worker.heard_at));
+            let (heard_at, silence) = (worker.heard_at, worker.silence(cx.now));
+            if self.deployment.workers().contains(&id) {
+                self.stalls.note_silent(id);
+            }
+            if self.stalls.is_in_grace(id, silence) {
+                continue;
+            }
             if is_held_up || silence * worker.hello.slots >= self.ledger.work_on(id) {
                 self.do_without_silent(cx, id);
             }
@@ -135,6 +157,10 @@ impl QueryExecution {
                 stages.insert(attempt.stage);
             }
         }
+        self.ensure_inputs_of(cx, stages);
+    }
+
+    fn ensure_inputs_of(&mut self, cx: &mut Context<'_>, stages: BTreeSet<StageId>) {
         for stage in stages {
             // The query may have started over for the sake of another of them.
             if self.ledger.stages().contains_key(&stage) {
@@ -184,23 +210,68 @@ impl QueryExecution {
         }
     }
 
-    /// A worker that was silent is back, or has claimed its outputs after a takeover.
-    pub fn welcome_back(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
-        self.stalls.welcome_back(worker);
-        self.ledger.restore_outputs(worker);
-        self.call_off_second_sources(cx, worker, DiscardReason::WorkerSilent);
+    /// `worker` has spoken after this `silence`.
+    pub fn end_silence(&mut self, cx: &mut Context<'_>, worker: WorkerId, silence: Duration) {
+        self.stalls.note_false_alarm(worker, silence);
+        if !self.stalls.keeps_stalling(worker) {
+            self.ledger.discount_pause(worker, silence, cx.now);
+        }
+        self.welcome_back(cx, worker);
     }
 
+    /// A worker that was late is back, or has claimed its outputs after a takeover.
+    pub(super) fn welcome_back(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        self.stalls.welcome_back(worker);
+        self.ledger.restore_outputs(worker);
+        match self.stalls.keeps_stalling(worker) {
+            true => drop(self.ledger.lose_outputs(worker, Loss::Avoided)),
+            false => self.call_off_second_sources(cx, worker, DiscardReason::WorkerSilent),
+        }
+    }
+
+    /// No slice is retried for this, since its first source stands.
     fn call_off_second_sources(
         &mut self,
         cx: &mut Context<'_>,
         holder: WorkerId,
         why: DiscardReason,
     ) {
-        self.abandon_where(cx, why, |execution, attempt| {
-            execution.ledger.first_holder(attempt.stage, attempt.slice) == Some(holder)
+        let needless = self.ledger.call_off_second_sources(holder);
+        self.dismiss(cx, needless, why);
+    }
+
+    /// `worker` has spoken again, and has `lost` so much time to one stall after another. Once that is as
+    /// much as recomputing would take, the query does without it for a while.
+    pub fn weigh_stalls(&mut self, cx: &mut Context<'_>, worker: WorkerId, lost: Duration) {
+        if !self.deployment.workers().contains(&worker)
+            || self.stalls.keeps_stalling(worker)
+            || !self.stalls.can_spare_one_of(cx.workers.count())
+            || self.exclusions.trusted(cx.workers).all(|(id, _)| id == worker)
+            || lost < self.time_to_recompute(worker, cx.workers.slots())
+        {
+            return;
+        }
+        cx.workers.rest(worker, cx.now);
+        self.stalls.note_stalling(worker, self.exclusions.avoid_holder(worker, cx.now));
+        self.trace.fault(cx.now, Some(worker), "was slow to serve its outputs");
+        self.trace.expenses.blame(worker, DiscardReason::WorkerSlow);
+        let since = cx.now.saturating_sub(lost);
+        self.abandon_where(cx, DiscardReason::WorkerSlow, |_, attempt| {
+            attempt.worker == worker && lost >= since.saturating_sub(attempt.started_at)
         });
-        self.ledger.call_off_second_sources(holder);
+        self.ledger.lose_outputs(worker, Loss::Avoided);
+        let running = self.ledger.attempts().values().map(|it| it.stage).collect();
+        self.ensure_inputs_of(cx, running);
+    }
+
+    /// About how long so many `slots` would take for the share that `holder` has had in each stage.
+    fn time_to_recompute(&self, holder: WorkerId, slots: u32) -> Duration {
+        let stages = self.ledger.stages().values().filter(|it| it.committed_on.contains(&holder));
+        let times = stages.filter(|stage| !stage.is_result()).map(|stage| {
+            let slices = stage.timing.commits.div_ceil(stage.committed_on.len() as u32);
+            stage.timing.took / stage.timing.commits.max(1) * slices.div_ceil(slots.max(1))
+        });
+        times.sum()
     }
 
     /// Asks for second sources of what `stages` read from `holder`, as far as its account pays for them.

@@ -1,6 +1,5 @@
 //! Which slice of a query runs next, and where.
 
-use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,16 +72,8 @@ impl QueryExecution {
                 .checked_div(entry.timing.commits)
                 .unwrap_or_else(|| workers.cost_calibration.expect(entry.stage.usual))
         };
-<<<<<<< main
         let waiting = (self.ledger.wanting().iter().take(STAGES_CONSIDERED))
-            .map(|stage| usual(stage) * self.ledger.stage(*stage).waiting.len() as u32);
-||||||| base
-        let waiting = (self.ledger.wanting().iter())
-            .map(|stage| usual(stage) * self.ledger.stage(*stage).waiting.len() as u32);
-=======
-        let waiting = (self.ledger.wanting().iter())
             .map(|stage| usual(stage) * self.ledger.stage(*stage).backlog().min(1 << 24) as u32);
->>>>>>> growth
         let newest = self.ledger.attempts().values().next_back().map(|it| usual(&it.stage));
         let running = newest.unwrap_or_default() * self.ledger.attempts().len() as u32;
         let wanted = (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * workers.slots());
@@ -101,10 +92,10 @@ impl QueryExecution {
         !self.ledger.wanting().is_empty() && !held && allowed
     }
 
-    /// How many tasks it may send a worker whose slots are full. Stranded readers may have all the usual
-    /// places, so there is one more for what they wait for.
+    /// How many tasks it may send a worker whose slots are full. The readers of a late holder may have all
+    /// the usual places, so there is one more for what they wait for.
     pub fn most_beside_slots(&self) -> usize {
-        1 + usize::from(self.suspicions.strand_attempts())
+        1 + usize::from(self.stalls.does_without_any())
     }
 
     /// What holds an admitted query up.
@@ -154,19 +145,9 @@ impl QueryExecution {
     /// Starts one attempt if it can, or cuts slices toward one.
     pub fn place_one(&mut self, cx: &mut Context<'_>) -> Placing {
         let (mut after, mut placing) = (None, Placing::NotReady);
-<<<<<<< main
         let mut passed_over = 0;
-        // Stages are launched in the order of need, and recomputed ones are older than any.
-        while let Some(stage) = self.ledger.next_wanting(after) {
-            let before = (self.totals.attempts_retried, self.ledger.stages().len());
-||||||| base
-        // Stages are launched in the order of need, and recomputed ones are older than any.
-        while let Some(&stage) = self.ledger.wanting().iter().find(|&&stage| Some(stage) > after) {
-            let before = (self.totals.attempts_retried, self.ledger.stages().len());
-=======
         while let Some(stage) = self.next_wanting(after) {
             let before = self.reopenings();
->>>>>>> growth
             let ready =
                 self.ledger.stage(stage).not_before <= cx.now && self.ensure_inputs(cx, stage);
             if self.state.has_ended() || self.journal.has_unsaved_pivot() {
@@ -188,23 +169,15 @@ impl QueryExecution {
                 placing = Placing::NoRoom;
             }
             // Making sure of the inputs may have set other stages waiting.
-<<<<<<< main
-            after = (before == (self.totals.attempts_retried, self.ledger.stages().len()))
-                .then_some(stage);
-            passed_over = if after.is_some() { passed_over + 1 } else { 0 };
-            // The end of an attempt brings another turn. A stranded one may not end by itself.
+            after = (before == self.reopenings()).then_some(stage);
+            passed_over = if after.is_some_and(|it| !is_copier(it)) { passed_over + 1 } else { 0 };
+            // The end of an attempt brings another turn. A reader of a late holder may not end by itself.
             if passed_over >= STAGES_CONSIDERED
                 && !self.is_at_rest()
-                && !self.suspicions.strand_attempts()
+                && !self.stalls.does_without_any()
             {
                 break;
             }
-||||||| base
-            after = (before == (self.totals.attempts_retried, self.ledger.stages().len()))
-                .then_some(stage);
-=======
-            after = (before == self.reopenings()).then_some(stage);
->>>>>>> growth
         }
         placing
     }
@@ -213,12 +186,10 @@ impl QueryExecution {
     /// of all, since they are of use only if they are there before a loss. Thousands of stages can be
     /// wanting after a loss in a recursion, so this must not visit them all.
     fn next_wanting(&self, after: Option<StageId>) -> Option<StageId> {
-        let wanting = self.ledger.wanting();
-        let later = (Bound::Excluded(after.unwrap_or(LAST_PLANNED_STAGE)), Bound::Unbounded);
-        let (next, is_planned) =
-            (wanting.range(later).next().copied(), |it: &StageId| !is_copier(*it));
+        let next = self.ledger.next_wanting(after.or(Some(LAST_PLANNED_STAGE)));
+        let is_planned = |it: &StageId| !is_copier(*it);
         match after.is_none_or(is_copier) {
-            true => next.or(wanting.first().copied().filter(is_planned)),
+            true => next.or(self.ledger.next_wanting(None).filter(is_planned)),
             false => next.filter(is_planned),
         }
     }
@@ -249,18 +220,11 @@ impl QueryExecution {
             false => None,
         };
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
-<<<<<<< main
-        let mut extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
-        if self.suspicions.strand_attempts() && entry.slices[first].places.is_some() {
-            extra = self.most_beside_slots();
-        }
-||||||| base
-        let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
-=======
         // A second source waits there too, or the readers that it is to relieve would take each place.
-        let is_second_source = self.ledger.first_holder(stage, first).is_some() || is_copier(stage);
-        let extra = usize::from(entry.backlog() > cx.workers.slots() as usize || is_second_source);
->>>>>>> growth
+        let extra = match self.ledger.first_holder(stage, first) {
+            Some(_) => self.most_beside_slots(),
+            None => usize::from(entry.backlog() > cx.workers.slots() as usize || is_copier(stage)),
+        };
         let rank = |query| cx.shares.rank(query, cx.workers.slots());
         let own = rank(self.term.query);
         let length = cx.shares.length(self.term.query, cx.workers.slots());

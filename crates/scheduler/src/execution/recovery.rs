@@ -1,18 +1,8 @@
 //! What a query does when attempts fail, or workers vanish.
 //!
-<<<<<<< main
-//! A failed attempt is made again elsewhere. A lost output is recomputed when a waiting slice needs it,
-//! from its lineage: the fragment and the slice that it was committed under. A worker that may yet come
-//! back is the subject of [`super::suspicion`].
-||||||| base
-//! A second attempt is harmless, so nothing waits for a verdict on a worker. Its attempts are made
-//! again elsewhere at once, and its outputs are recomputed when a waiting slice needs them, from their
-//! lineage: the fragment and the slice that they were committed under.
-=======
 //! The attempts of a worker that has left are made again elsewhere at once. Its outputs are recomputed
 //! when a waiting slice needs them, from their lineage: the fragment and the slice that they were
 //! committed under. For a worker that is only late, see [`super::late_holders`].
->>>>>>> growth
 //!
 //! A broken link is not seen here, since a read goes round it. An output is called unreadable only
 //! when no node that was asked could get it from its holder.
@@ -33,10 +23,8 @@ use super::QueryExecution;
 use crate::context::Context;
 use crate::event::{Action, Location};
 use crate::journal::Entry;
-use crate::ledger::{
-    Attempt, Loss, Moved, NOBODY, OutputEntry, SliceState, StageEntry, blocks_of, copier_of,
-};
-use crate::workers::Liveness;
+use crate::ledger::{Attempt, Loss, Moved, NOBODY, OutputEntry, SliceState, StageEntry, blocks_of};
+use crate::workers::{Liveness, Worker};
 
 /// A slice that has failed this often fails its query. The pauses between its tries add up to 15 s.
 pub(super) const MAX_FAILURES: u32 = 12;
@@ -95,30 +83,14 @@ impl QueryExecution {
                 // The coordinator's own failure to fetch a result names no committed output.
                 let own = (writer == id).then_some(attempt.worker);
                 match own.or_else(|| self.ledger.holder_of(exchange, writer)) {
-<<<<<<< main
                     // Its silence explains the failure, which says nothing of what it holds.
                     Some(holder) if cx.is(holder, Liveness::Silent) => {
-                        self.end_grace(cx, holder);
-                        self.tend_suspicions(cx);
+                        self.do_without_silent(cx, holder);
                     }
                     Some(holder) => {
                         self.exclusions.exclude_holder(cx, holder);
                         self.trace.expenses.blame(holder, DiscardReason::Unreadable);
                         self.lose_outputs(cx, holder, Loss::Gone);
-||||||| base
-                if let Some(holder) = own.or_else(|| self.ledger.holder_of(exchange, writer)) {
-                    self.exclusions.exclude(cx, holder);
-                    self.trace.expenses.blame(holder, DiscardReason::Unreadable);
-                    self.lose_outputs(cx, holder);
-=======
-                    Some(holder) if cx.is(holder, Liveness::Silent) => {
-                        self.do_without_silent(cx, holder);
-                    }
-                    Some(holder) => {
-                        self.exclusions.exclude(cx, holder);
-                        self.trace.expenses.blame(holder, DiscardReason::Unreadable);
-                        self.lose_outputs(cx, holder);
->>>>>>> growth
                     }
                     None => {}
                 }
@@ -210,11 +182,6 @@ impl QueryExecution {
         Some(attempt)
     }
 
-<<<<<<< main
-    /// Suspended attempts are given up too.
-||||||| base
-    fn abandon_where(
-=======
     /// Gives up an attempt that has failed for a passing reason, and tries its stage again after a pause.
     pub fn retry_soon(&mut self, cx: &mut Context<'_>, id: AttemptId, reason: DiscardReason) {
         if let Some(attempt) = self.abandon(cx, id, reason) {
@@ -222,17 +189,13 @@ impl QueryExecution {
         }
     }
 
->>>>>>> growth
     pub(super) fn abandon_where(
         &mut self,
         cx: &mut Context<'_>,
         reason: DiscardReason,
-        doomed: impl Fn(&Attempt) -> bool,
+        doomed: impl Fn(&Self, &Attempt) -> bool,
     ) {
-        for id in self.ledger.reinstate(cx.now..cx.now, &doomed) {
-            self.suspicions.forget(id);
-        }
-        let attempts = self.ledger.attempts().iter().filter(|(_, attempt)| doomed(attempt));
+        let attempts = self.ledger.attempts().iter().filter(|(_, attempt)| doomed(self, attempt));
         for id in attempts.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.abandon(cx, id, reason);
         }
@@ -246,7 +209,7 @@ impl QueryExecution {
     }
 
     /// The running attempts that may still need a `moved` output. Any other fails by itself if it does.
-    pub(super) fn readers_of(&self, moved: &Moved) -> Vec<(AttemptId, Attempt)> {
+    fn readers_of(&self, moved: &Moved) -> Vec<(AttemptId, Attempt)> {
         let readers = self.ledger.attempts().iter().filter(|&(id, attempt)| {
             let entry = self.ledger.stage(attempt.stage);
             let has_built =
@@ -261,65 +224,24 @@ impl QueryExecution {
                 && blocks_of(&entry.stage.fragment, &entry.stage.slices[attempt.slice].slice)
                     .any(needs)
         });
-<<<<<<< main
         readers.map(|(&id, &attempt)| (id, attempt)).collect()
-||||||| base
-        for id in doomed.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.abandon(cx, id, DiscardReason::InputLost);
-        }
-    }
-
-    /// Gives up the attempts and outputs of a worker that has left, fallen silent, been cut off or
-    /// been found slow to serve.
-    pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
-        let (what, reason) = match cx.workers.get(worker) {
-            Some(it) if it.liveness == Liveness::Silent => {
-                ("fell silent", DiscardReason::WorkerSilent)
-            }
-            Some(it) if it.cut_off => ("was cut off from its peers", DiscardReason::WorkerCutOff),
-            Some(_) => ("was slow to serve its outputs", DiscardReason::WorkerSlow),
-            None => ("left", DiscardReason::WorkerLeft),
-        };
-        self.trace.fault(cx.now, Some(worker), what);
-        self.trace.expenses.blame(worker, reason);
-        self.abandon_where(cx, reason, |_, attempt| attempt.worker == worker);
-        self.lose_outputs(cx, worker);
-=======
-        for id in doomed.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.abandon(cx, id, DiscardReason::InputLost);
-        }
     }
 
     /// Gives up the attempts and outputs of a worker whose stream has ended.
     pub fn worker_left(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
         self.trace.fault(cx.now, Some(worker), "left");
         self.trace.expenses.blame(worker, DiscardReason::WorkerLeft);
+        self.stalls.forget(worker);
         self.abandon_where(cx, DiscardReason::WorkerLeft, |_, attempt| attempt.worker == worker);
-        self.lose_outputs(cx, worker);
->>>>>>> growth
+        self.lose_outputs(cx, worker, Loss::Gone);
     }
 
     /// Marks the outputs of `holder` as lost, and stops their readers.
-<<<<<<< main
     pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId, loss: Loss) {
-||||||| base
-    pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
-        let loss = if cx.is(holder, Liveness::Active) && !self.exclusions.is_excluded(holder) {
-            Loss::Avoided
-        } else if holder == NOBODY || cx.is(holder, Liveness::Silent) {
-            Loss::Silent
-        } else {
-            Loss::Gone
-        };
-=======
-    pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
-        let loss = if holder == NOBODY { Loss::Silent } else { Loss::Gone };
->>>>>>> growth
         let moved = self.ledger.lose_outputs(holder, loss);
         self.stop_readers(cx, &moved);
     }
 
-<<<<<<< main
     /// Replaces the copies that a draining worker has of unrepeatable outputs, so that its leaving is not
     /// the first of two faults. That takes two other workers.
     pub fn prepare_for_leaving(&mut self, cx: &Context<'_>, leaver: WorkerId) {
@@ -330,14 +252,6 @@ impl QueryExecution {
         }
     }
 
-||||||| base
-    /// A worker that was silent or cut off is back.
-    pub fn welcome_back(&mut self, worker: WorkerId) {
-        self.ledger.restore_outputs(worker);
-    }
-
-=======
->>>>>>> growth
     /// Whether all that a stage reads is there. If not, sets about recomputing it.
     pub(super) fn ensure_inputs(&mut self, cx: &mut Context<'_>, stage: StageId) -> bool {
         let relied_on = self.ledger.relied_on_by(stage);
@@ -357,17 +271,8 @@ impl QueryExecution {
                 self.ledger.resume_relay(id);
                 return false;
             }
-<<<<<<< main
-            is_whole &= !entry.lost.iter().any(|&it| outputs.contains(&entry.outputs[it]));
-            let missing = entry.unattended.iter().map(|&position| &entry.outputs[position]);
-            lost.extend(missing.filter(|it| outputs.contains(it)).map(|it| (id, it.clone())));
-||||||| base
-            let missing = entry.lost.iter().map(|&position| &entry.outputs[position]);
-            lost.extend(missing.filter(|it| outputs.contains(it)).map(|it| (id, it.clone())));
-=======
             is_whole &= !self.ledger.has_lost(id, &outputs);
             lost.extend(self.ledger.unattended(id, &outputs).into_iter().map(|it| (id, it)));
->>>>>>> growth
         }
         // Later stages go first: once a lost output is being recomputed, it no longer counts as an
         // effect of the lost unrepeatable output that it was made from.
@@ -389,17 +294,9 @@ impl QueryExecution {
                 return;
             }
         }
-<<<<<<< main
-        let awaits_restart = cx.workers.is_one_restarting(cx.now);
-        is_whole && (nobody || self.ledger.ensure_replicas(stage, only, awaits_restart))
-||||||| base
-        let awaits_restart = cx.workers.is_one_restarting(cx.now);
-        lost.is_empty() && (nobody || self.ledger.ensure_replicas(stage, only, awaits_restart))
-=======
         if !given_up.is_empty() {
             self.stop_readers(cx, &given_up);
         }
->>>>>>> growth
     }
 
     /// Unrepeatable rows that later work depends on are gone for good. So the query starts over, or
@@ -474,7 +371,9 @@ impl QueryExecution {
     ) {
         let entry = self.ledger.stage(output.stage);
         let is_page = entry.is_result() && exchange == entry.stage.fragment.sink.exchange;
-        if entry.stage.repeats(exchange) && !is_page && cx.is(output.holder, Liveness::Silent) {
+        let is_silent = cx.is(output.holder, Liveness::Silent);
+        let is_late = is_silent || self.stalls.keeps_stalling(output.holder);
+        if entry.stage.repeats(exchange) && !is_page && is_late {
             return self.ledger.want_second_source(output.stage, output.slice, output.holder);
         }
         let places = entry.slices[output.slice].places.clone().unwrap_or_default();
@@ -498,40 +397,25 @@ impl QueryExecution {
             }
             // A replacement may have too few rows for a `LIMIT`, which has spare ones for one loss only.
             let is_risky = self.has_answered()
-                && self.suspicions.have_recurred()
+                && self.stalls.have_recurred()
                 && places.iter().any(|place| self.planner.counts_rows_of(place.0));
-            let is_worth_a_wait = is_risky || self.suspicions.may_be_a_stall(output.holder, cx.now);
-            if is_worth_a_wait && cx.is(output.holder, Liveness::Silent) {
+            let may_be_a_stall = |it: &Worker| self.stalls.may_be_a_stall(it.silence(cx.now));
+            if is_silent && (is_risky || cx.workers.get(output.holder).is_some_and(may_be_a_stall))
+            {
                 return;
             }
             for broadcast in readers().flat_map(|reader| reader.stage.fragment.broadcasts()) {
                 self.deployment
                     .send_to_all(cx, &Order::Release { query: self.term.query, broadcast });
             }
-            let readers: BTreeSet<_> = readers().map(|reader| reader.stage.id).collect();
-            let copiers: Vec<_> = places.iter().map(|place| copier_of(place.0)).collect();
-            self.abandon_where(cx, DiscardReason::InputLost, |it| {
-                readers.contains(&it.stage) || copiers.contains(&it.stage)
+            self.abandon_where(cx, DiscardReason::InputLost, |run, it| {
+                reads_it(&run.ledger.stage(it.stage).reads)
             });
         }
-<<<<<<< main
-||||||| base
-        self.ledger.reopen(output.stage, output.slice);
-        self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
-=======
         self.ledger.reopen(output.stage, output.slice);
         places.iter().for_each(|&(id, at)| _ = given_up.entry(id).or_default().insert(at));
->>>>>>> growth
         self.trace.expenses.recompute(output.stage, output.slice, output.holder);
         self.totals.attempts_retried += 1;
-        if is_interchangeable && self.suspicions.has(output.holder) {
-            return self.ledger.reopen_and_keep(output.stage, output.slice, output.holder);
-        }
-        self.ledger.reopen(output.stage, output.slice);
-        // Otherwise all of the slice's outputs were lost together, and have no readers left.
-        if !is_interchangeable {
-            self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
-        }
         // The old output is kept if it is a page: its holder may only be silent, and a client in the
         // middle of the page needs those very rows.
         if is_interchangeable

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::ledger::{Attempt, SliceState};
 use crate::shares::Length;
 use crate::stragglers::LAST_WAVE;
-use crate::workers::Worker;
+use crate::workers::{Liveness, Worker};
 
 /// A speculative attempt takes the core of a query only if that is due this many times later.
 const FAR_LATER: u32 = 16;
@@ -37,6 +37,10 @@ impl QueryExecution {
         }
         let SliceState::Running { attempts } = &entry.slices[won.slice].state else { return };
         for lost in attempts.iter().map(|other| &self.ledger.attempts()[other]) {
+            // A worker that has stalled is as fast as before when it wakes.
+            if cx.is(lost.worker, Liveness::Silent) {
+                continue;
+            }
             self.exclusions.compare(won, lost, cx.now);
             if lost.started_at < won.started_at {
                 let factor = (cx.now - lost.started_at).div_duration_f64(cx.now - won.started_at);
@@ -65,25 +69,15 @@ impl QueryExecution {
         // A running attempt may already have read an output that has since been lost. A speculative
         // attempt could not read it.
         let is_whole = |id| self.ledger.exchanges().get(id).is_none_or(|it| it.lost.is_empty());
-<<<<<<< main
         let raceable = |&(&id, it): &(&AttemptId, &Attempt)| {
             !self.releases.is_unfetched(it.slice, id)
                 && self.ledger.stage(it.stage).reads.iter().all(is_whole)
         };
-        let late = self.ledger.attempts().iter().filter(raceable).filter_map(|(_, attempt)| {
-            Some((self.ledger.stage(attempt.stage).lateness(attempt, cx)?, *attempt))
-||||||| base
-        let raceable = |it: &&Attempt| self.ledger.stage(it.stage).reads.iter().all(is_whole);
-        let late = self.ledger.attempts().values().filter(raceable).filter_map(|attempt| {
-            Some((self.ledger.stage(attempt.stage).lateness(attempt, cx)?, *attempt))
-=======
-        let raceable = |it: &&Attempt| self.ledger.stage(it.stage).reads.iter().all(is_whole);
         let mut due = self.ledger.attempts().range(self.next_to_examine..);
-        let examined = due.by_ref().take(EXAMINED_A_TICK).map(|(_, attempt)| attempt);
-        let late = examined.filter(raceable).filter_map(|attempt| {
+        let examined = due.by_ref().take(EXAMINED_A_TICK);
+        let late = examined.filter(raceable).filter_map(|(_, attempt)| {
             let lateness = self.ledger.stage(attempt.stage).lateness(attempt, cx);
             Some((lateness.or_else(|| self.time_on_a_quiet_worker(cx, attempt))?, *attempt))
->>>>>>> growth
         });
         let mut late: Vec<_> = late.collect();
         self.next_to_examine = due.next().map(|(&id, _)| id).unwrap_or_default();

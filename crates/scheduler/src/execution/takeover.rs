@@ -210,13 +210,7 @@ impl QueryExecution {
             needless.into_iter().map(|attempt| (attempt, worker)).collect(),
             DiscardReason::Takeover,
         );
-<<<<<<< main
-        self.ledger.restore_outputs(worker);
-||||||| base
-        self.welcome_back(worker);
-=======
         self.welcome_back(cx, worker);
->>>>>>> growth
         self.tend_takeover(cx);
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use pivotwell_protocol::{Blocks, Output, Selection, WorkerId};
 
-use super::{Ledger, blocks_of};
+use super::{Attempt, Ledger, blocks_of};
 
 /// Every bucket of a small output is a large part of it, and keeps nobody waiting.
 const FEWEST_ROWS: u64 = 256;
@@ -27,7 +27,7 @@ impl HotBuckets {
 
 impl Ledger {
     /// Whether `reader` is reading a hot bucket of which `holder` has far more than most `workers`.
-    pub fn serves_hot_bucket(&self, holder: WorkerId, reader: WorkerId, workers: usize) -> bool {
+    pub fn serves_hot_bucket(&self, holder: WorkerId, reader: &Attempt, workers: usize) -> bool {
         let has_much = |held: &BTreeMap<WorkerId, u64>| {
             let much = BUSY_FACTOR * held.values().sum::<u64>() / workers.max(1) as u64;
             held.get(&holder).is_some_and(|&own| own >= much)
@@ -40,10 +40,8 @@ impl Ledger {
                 ) => exchange.hot_buckets.0.range(buckets.clone()).any(|(_, held)| has_much(held)),
                 _ => false,
             };
-        self.attempts.values().filter(|it| it.worker == reader).any(|attempt| {
-            let stage = &self.stages[&attempt.stage].stage;
-            blocks_of(&stage.fragment, &stage.slices[attempt.slice].slice).any(|it| is_hot(it.0))
-        })
+        let stage = &self.stages[&reader.stage].stage;
+        blocks_of(&stage.fragment, &stage.slices[reader.slice].slice).any(|it| is_hot(it.0))
     }
 }
 
@@ -54,7 +52,6 @@ mod tests {
     use pivotwell_protocol::{ExchangeId, Finished, HotBucket, Rows, Size, StageId};
 
     use super::*;
-    use crate::ledger::Attempt;
     use crate::ledger::tests::stage;
 
     #[test]
@@ -62,7 +59,7 @@ mod tests {
         let (mut ledger, now) = (Ledger::default(), Duration::ZERO);
         let [holder, reader, other] = [0, 1, 2].map(WorkerId);
         let [written, _] = [(0, holder), (1, reader)].map(|(id, worker)| {
-            ledger.add_stage(stage(id, None));
+            ledger.add_stage(stage(id, false));
             ledger.begin(Attempt { stage: StageId(id), slice: 0, worker, started_at: now })
         });
         let size = Size { rows: Rows(100_000), ..Size::default() };
@@ -74,7 +71,9 @@ mod tests {
             &Finished { outputs: vec![output], ..Finished::default() },
             now,
         );
-        let pairs = [(holder, reader), (other, reader), (holder, other)];
+        // Only the second stage reads the hot bucket.
+        let of = |id| Attempt { stage: StageId(id), slice: 0, worker: reader, started_at: now };
+        let pairs = [(holder, &of(1)), (other, &of(1)), (holder, &of(0))];
         let excused = pairs.map(|(holder, reader)| ledger.serves_hot_bucket(holder, reader, 3));
         assert_eq!(excused, [true, false, false]);
     }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pivotwell_protocol::{AttemptId, ExchangeId, StageId, WorkerId};
 
 use super::replicas::Outputs;
-use super::{Ledger, OutputEntry, SliceState};
+use super::{Dismissed, Ledger, OutputEntry, SliceState};
 
 /// For each exchange, the positions of the outputs that are no longer where its readers were told.
 pub type Moved = BTreeMap<ExchangeId, BTreeSet<usize>>;
@@ -21,6 +21,8 @@ pub type Moved = BTreeMap<ExchangeId, BTreeSet<usize>>;
 pub enum Loss {
     /// It does not answer, and may come back with its outputs.
     Silent,
+    /// It keeps stalling, so only what cannot be computed again is still read from it.
+    Avoided,
     /// It has left, or has failed a read.
     Gone,
 }
@@ -28,46 +30,14 @@ pub enum Loss {
 /// The committed attempt that a slice goes back to if its second source is called off.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct FirstSource {
-    attempt: AttemptId,
-    holder: WorkerId,
+    pub attempt: AttemptId,
+    pub holder: WorkerId,
 }
 
 impl Ledger {
     /// Replaces each output of `holder` by its replica, or else marks it as lost.
     pub fn lose_outputs(&mut self, holder: WorkerId, loss: Loss) -> Moved {
         let mut moved = Moved::new();
-<<<<<<< main
-        let lengths = self.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
-        for (id, length) in lengths.collect::<Vec<_>>() {
-            for position in 0..length {
-                let replaced = self.fall_back((id, position), holder, loss != Loss::Gone);
-                let exchange = self.exchanges.entry(id).or_default();
-                let output = &exchange.outputs[position];
-                let is_lost = output.holder == holder
-                    && !replaced
-                    && output.rows.0 > 0
-                    && (loss != Loss::Avoided || self.stages[&output.stage].stage.repeats(id))
-                    && exchange.lost.insert(position);
-                exchange.unattended.extend(is_lost.then_some(position));
-                if replaced || is_lost {
-                    moved.entry(id).or_default().insert(position);
-                }
-||||||| base
-        let lengths = self.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));
-        for (id, length) in lengths.collect::<Vec<_>>() {
-            for position in 0..length {
-                let replaced = self.fall_back((id, position), holder, loss != Loss::Gone);
-                let exchange = self.exchanges.entry(id).or_default();
-                let output = &exchange.outputs[position];
-                if replaced
-                    || output.holder == holder
-                        && output.rows.0 > 0
-                        && (loss != Loss::Avoided || self.stages[&output.stage].stage.repeats(id))
-                        && exchange.lost.insert(position)
-                {
-                    moved.entry(id).or_default().insert(position);
-                }
-=======
         let is_affected = |output: &OutputEntry| {
             output.holder == holder || output.replica.as_ref().is_some_and(|it| it.holder == holder)
         };
@@ -76,17 +46,21 @@ impl Ledger {
             outputs.filter(|it| is_affected(it.1)).map(move |(position, _)| (id, position))
         });
         for (id, position) in affected.collect::<Vec<_>>() {
-            let replaced = self.fall_back((id, position), holder, loss == Loss::Silent);
+            let replaced = self.fall_back((id, position), holder, loss != Loss::Gone);
             let exchange = self.exchanges.entry(id).or_default();
             let output = &exchange.outputs[position];
-            let is_lost = output.holder == holder && output.rows.0 > 0;
+            let is_lost = output.holder == holder
+                && output.rows.0 > 0
+                && (loss != Loss::Avoided || self.stages[&output.stage].stage.repeats(id));
             if is_lost {
+                let state = &self.stages[&output.stage].slices[output.slice].state;
                 exchange.lost.insert(position);
-                exchange.unattended.insert(position);
+                if matches!(state, SliceState::Committed { .. }) {
+                    exchange.unattended.insert(position);
+                }
             }
             if replaced || is_lost {
                 moved.entry(id).or_default().insert(position);
->>>>>>> growth
             }
         }
         moved
@@ -101,10 +75,7 @@ impl Ledger {
                     || self.second_sources.contains_key(&(output.stage, output.slice)))
         };
         for exchange in self.exchanges.values_mut() {
-            for position in exchange.unattended.extract_if(.., |&it| stands(&exchange.outputs[it]))
-            {
-                exchange.lost.remove(&position);
-            }
+            exchange.lost.retain(|&position| !stands(&exchange.outputs[position]));
         }
     }
 
@@ -154,15 +125,25 @@ impl Ledger {
         self.second_sources.values().any(|first| first.holder == holder)
     }
 
-    /// Calls off the second sources for the outputs of `holder`. None of them may be running.
-    pub fn call_off_second_sources(&mut self, holder: WorkerId) {
+    /// Calls off the second sources for the outputs of `holder`. Returns the attempts that were making them.
+    pub fn call_off_second_sources(&mut self, holder: WorkerId) -> Dismissed {
+        let mut needless = Dismissed::new();
         let called_off = self.second_sources.extract_if(.., |_, first| first.holder == holder);
         for ((stage, slice), FirstSource { attempt, .. }) in called_off.collect::<Vec<_>>() {
-            self.set(stage, slice, SliceState::Committed { attempt });
+            needless.extend(self.set(stage, slice, SliceState::Committed { attempt }));
             for &(id, position) in self.stages[&stage].slices[slice].places.iter().flatten() {
                 self.exchanges.entry(id).and_modify(|it| _ = it.unattended.insert(position));
             }
         }
+        needless
+    }
+
+    /// Gives up the first sources that have been replaced, once all that may be reading them have ended.
+    pub fn drop_replaced(&mut self) -> Dismissed {
+        let oldest = self.attempts.keys().next();
+        let unread =
+            self.replaced.partition_point(|it| oldest.is_none_or(|&oldest| it.0 <= oldest));
+        self.replaced.drain(..unread).map(|(_, it)| (it.attempt, it.holder)).collect()
     }
 
     /// Has a committed slice run again. Its outputs commit together, so all of them are lost until
@@ -200,7 +181,7 @@ mod tests {
     #[test]
     fn n42_a_lost_output_is_attended_to_once() {
         let (mut ledger, exchange) = (Ledger::default(), ExchangeId(1));
-        ledger.add_stage(stage(0, None));
+        ledger.add_stage(stage(0, false));
         let (stage, worker) = (StageId(0), WorkerId(0));
         let id = ledger.begin(Attempt { stage, slice: 0, worker, started_at: Duration::ZERO });
         let size = Size { rows: Rows(1), ..Size::default() };

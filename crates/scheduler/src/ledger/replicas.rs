@@ -362,14 +362,9 @@ impl Ledger {
     pub fn take_up_standbys(&mut self, exchange: ExchangeId, back: impl Fn(WorkerId) -> bool) {
         let Some(entry) = self.exchanges.get_mut(&exchange) else { return };
         entry.unattended.retain(|&position| {
-<<<<<<< main
-||||||| base
-        entry.lost.retain(|&position| {
-=======
             if !entry.lost.contains(&position) {
                 return false;
             }
->>>>>>> growth
             let output = &mut entry.outputs[position];
             let Some(usable) = output.standby.iter().position(|copy| back(copy.holder)) else {
                 return true;
@@ -382,13 +377,7 @@ impl Ledger {
             copy.change_places(output);
             self.moves.push(output.moved(exchange, copy.attempt));
             output.standby.extend(Some(copy).filter(|replaced| !back(replaced.holder)));
-<<<<<<< main
-            entry.published = Default::default();
-||||||| base
-            entry.published = Default::default();
-=======
             entry.published.amend();
->>>>>>> growth
             entry.lost.remove(&position);
             false
         });

@@ -7,13 +7,14 @@
 //! 2. Suspend the newest of its user's large queries there, until the other large ones have ended.
 //! 3. Try the task on a worker that has far more room.
 //! 4. If its outputs were placed while other queries crowded the disks, drop them and place them afresh.
-//! 5. Fail the query, since it does not fit even alone.
+//! 5. If it has filled that disk alone, go on without the worker, or wait for one that is away. That is
+//!    the query's own decision. It fails if no disk is left, or if it has passed its user's limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_protocol::profile::DiscardReason;
-use pivotwell_protocol::{AttemptId, Error, QueryId, WorkerId};
+use pivotwell_protocol::{AttemptId, QueryId, WorkerId};
 
 use super::Scheduler;
 use crate::admission::Wait;
@@ -142,17 +143,17 @@ impl Scheduler {
     }
 
     /// `worker` has refused `query` more scratch space. That has ended the `attempt`, if one is given.
+    /// Says whether one of the remedies 1 to 4 applies. If none does, the attempt is left to fail.
     pub(super) fn disk_full(
         &mut self,
         worker: WorkerId,
         (query, attempt): (QueryId, Option<AttemptId>),
-        error: Error,
         actions: &mut Vec<Action>,
-    ) {
-        let Some(execution) = self.running.get(&query) else { return };
+    ) -> bool {
+        let Some(execution) = self.running.get(&query) else { return false };
         let is_stale = attempt.is_some_and(|it| !execution.ledger().attempts().contains_key(&it));
         if is_stale {
-            return;
+            return false;
         }
         let mut large = self.large_queries(worker);
         let queries = self.workers.get(worker).into_iter().flat_map(|it| it.scratch.used.keys());
@@ -161,12 +162,12 @@ impl Scheduler {
 
         let goes_on = self.scratch.waits_for_room(query, self.now)
             || large.contains(&query) && self.make_room(worker, query, large, actions);
-        self.with_query(query, actions, |execution, cx| match goes_on {
-            true => attempt
-                .into_iter()
-                .for_each(|it| execution.retry_soon(cx, it, DiscardReason::DiskFull)),
-            false => execution.fail(error),
-        });
+        if let Some(attempt) = attempt.filter(|_| goes_on) {
+            self.with_query(query, actions, |execution, cx| {
+                execution.retry_soon(cx, attempt, DiscardReason::DiskFull)
+            });
+        }
+        goes_on
     }
 
     /// Takes one of the remedies 2 to 4, if one applies. `query` is one of the `large` ones.

@@ -2,12 +2,8 @@
 
 mod late_holders;
 mod losses;
-<<<<<<< main
-mod suspicions;
-||||||| base
-=======
 mod precautions;
->>>>>>> growth
+mod suspicions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,12 +124,8 @@ impl Story {
             now: Duration::ZERO,
             running,
             released,
-<<<<<<< main
             cancelled: Vec::new(),
-||||||| base
-=======
             orders: Vec::new(),
->>>>>>> growth
             sought: Vec::new(),
             pivots,
             outcome,
@@ -161,12 +153,14 @@ impl Story {
                 Action::Send { worker, order: Order::Run(task) } => {
                     self.running.push((worker, task))
                 }
-                Action::Send { worker, order } => self.orders.push((worker, order)),
+                Action::Send { worker, order } => {
+                    if let Order::Cancel { attempt, .. } = order {
+                        self.cancelled.push(attempt);
+                    }
+                    self.orders.push((worker, order));
+                }
                 Action::Collect { query, attempt, .. } => {
                     self.step(Event::Collected { query, attempt, outcome: Ok(()) })
-                }
-                Action::Send { order: Order::Cancel { attempt, .. }, .. } => {
-                    self.cancelled.push(attempt)
                 }
                 Action::Locate { files, .. } => self.sought.extend(files),
                 Action::Release { attempt, .. } => self.released.push(attempt),

@@ -106,14 +106,7 @@ fn readers_report_a_holder_that_has_become_slow_after_its_scans() {
 
 /// The aim is that under 2% of the work is repeated, and no output discarded, when nothing fails.
 #[test]
-<<<<<<< main
 fn n29_uneven_machines_and_a_hot_key_raise_no_false_alarm() {
-||||||| base
-#[should_panic(expected = "healthy workers lost their outputs")]
-fn known_issue_uneven_machines_and_a_hot_key_raise_no_false_alarm() {
-=======
-fn uneven_machines_and_a_hot_key_raise_no_false_alarm() {
->>>>>>> growth
     let mut cluster = Cluster::new(Setup { workers: 240, rows_a_worker: 30_000_000, seed: 0 });
     let costs = cluster.alone(Kind::LateSkew).costs;
     assert_eq!(costs.outputs_discarded, 0, "healthy workers lost their outputs");

@@ -291,14 +291,11 @@ impl World {
                 return self.commit(at, term, Write::End(Err(error), Totals::default()));
             }
         };
-<<<<<<< main
         if matches!(by, Claimant::Client) {
             account.reading = Some((at, term.epoch));
-||||||| base
-=======
+        }
         if replayed.planner().has_uncut_scan() {
             self.coverage.note("a query was taken over with uncut positions");
->>>>>>> growth
         }
         self.coverage.note(match client.map(|it| it.rows) {
             None => "a query was adopted without its client",

@@ -9,21 +9,14 @@ use std::time::Duration;
 
 use pivotwell_protocol::{
     AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, LinkHealth, Manifest,
-    Moves, Operator, Order, Owners, QueryId, Report, Scratch, SqlState, Step, Task, Term, Wear,
-    WorkerId,
+    Moves, Operator, Order, Owners, QueryId, Report, Scratch, SqlState, StalledReader, Step, Task,
+    Term, Wear, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
 
-<<<<<<< main
-use super::stalls::Sources;
-use super::{Happening, MEMORY, TICK, World};
-||||||| base
-use super::{Happening, MEMORY, World};
-=======
 use self::reading::Reading;
-use super::{Happening, MEMORY, World};
->>>>>>> growth
+use super::{Happening, MEMORY, TICK, World};
 use crate::Random;
 use crate::execute::{Execution, Stored};
 use crate::faults::{Fault, Strike};
@@ -114,9 +107,14 @@ impl Node {
     }
 
     /// Whether its later tasks have been told of another output in the place of this one.
-    pub fn knows_replacement_of(&self, (query, attempt, exchange): OutputKey) -> bool {
+    pub fn knows_replacement_of(&self, key @ (query, attempt, exchange): OutputKey) -> bool {
         let whole = self.manifests.get(&(query, exchange)).filter(|it| it.only.is_none());
-        whole.is_some_and(|it| it.outputs.iter().all(|output| output.attempt != attempt))
+        let is_listed = |it: &Manifest| it.outputs.iter().any(|output| output.attempt == attempt);
+        self.knows_move_of(key) || whole.is_some_and(|it| !is_listed(it))
+    }
+
+    pub fn knows_move_of(&self, (query, attempt, exchange): OutputKey) -> bool {
+        self.moves.get(&query).is_some_and(|moves| moves.follow(exchange, attempt).is_some())
     }
 
     pub fn new(slots: u32) -> Self {
@@ -253,7 +251,12 @@ impl World {
         }
         let links = links.iter().map(|(to, health)| (to.to_string(), *health)).collect();
         let stalled = self.nodes[node].stalled.iter().filter(|it| it.worker == worker);
-        let stalled_readers = stalled.filter_map(|it| it.stalled(self.now)).collect();
+        let stalled = stalled.filter_map(|it| it.stalled(self.now));
+        let is_running = |it: &StalledReader| {
+            it.attempt.is_some_and(|id| self.nodes[node].running.contains_key(&(it.query, id)))
+        };
+        let stalled_readers =
+            stalled.chain(self.reads.stalled(worker).filter(is_running)).collect();
         let beat =
             Heartbeat { running, links, stalled_readers, wear, pinned, ..Heartbeat::default() };
         let beat = Heartbeat { scratch: self.nodes[node].report_scratch(self.now), ..beat };
@@ -295,9 +298,10 @@ impl World {
             }
             Order::Await(holders) => {
                 let until = self.now + 2 * READ_DEADLINE;
-                state.awaited.extend(
-                    holders.iter().filter_map(|it| Some((it.parse::<usize>().ok()?, until))),
-                );
+                for holder in holders.iter().filter_map(|it| it.parse().ok()) {
+                    state.awaited.insert(holder, until);
+                    self.reads.await_holder(worker, holder);
+                }
             }
             Order::Run(Task { query, attempt, .. }) => {
                 self.report(
@@ -397,12 +401,6 @@ impl World {
             .fragment
             .joins()
             .find(|join| join.build.broadcast.is_some() && self.now < self.nodes[node].full_until);
-<<<<<<< main
-        let mut sources = Sources::new();
-||||||| base
-        let mut holders = BTreeSet::new();
-=======
->>>>>>> growth
         let mut outcome = match refused {
             Some(join) => Err(Failure::Refused {
                 join: join.id,
@@ -410,17 +408,7 @@ impl World {
                 available: Bytes(0),
             }),
             None => {
-<<<<<<< main
-                let fetch = &mut |blocks: &Blocks| {
-                    self.fetch_blocks(node, task.query, blocks, &mut sources)
-                };
-||||||| base
-                let fetch = &mut |blocks: &Blocks| {
-                    self.fetch_blocks(node, task.query, blocks, &mut holders)
-                };
-=======
                 let fetch = &mut |blocks: &_| self.fetch_blocks(node, &mut reading, blocks);
->>>>>>> growth
                 Execution {
                     case: &self.witnesses[task.query.index()].case,
                     task,
@@ -440,33 +428,11 @@ impl World {
         if let Ok((finished, _)) = &outcome {
             self.witnesses[task.query.index()].note_work(task, &finished.counts);
         }
-<<<<<<< main
-        let holders =
-            sources.iter().map(|it| it.0).filter(|&it| it != node && !self.is_stalled(it));
-        let (whole, broken): (BTreeSet<usize>, _) =
-            holders.partition(|&it| self.calls(Some(node), it));
         if self.stalls.is_some() && outcome.is_ok() {
-            self.reads.begin((worker, task.query, task.attempt), sources);
+            self.reads.begin((worker, task.query, task.attempt), reading.sources, took);
         }
-        for holder in whole {
-            if self.now < self.nodes[holder].slow_until {
-                took += TIME_OF_A_SLOW_REPLY;
-                self.nodes[node].slow_sources.insert((task.query, task.attempt, holder));
-            }
-        }
-||||||| base
-        let (whole, broken): (BTreeSet<usize>, _) =
-            holders.iter().partition(|&&it| self.calls(Some(node), it));
-        for holder in whole {
-            if self.now < self.nodes[holder].slow_until {
-                took += TIME_OF_A_SLOW_REPLY;
-                self.nodes[node].slow_sources.insert((task.query, task.attempt, holder));
-            }
-        }
-=======
         let mut broken = reading.called;
-        broken.retain(|&holder| !self.calls(Some(node), holder));
->>>>>>> growth
+        broken.retain(|&holder| !self.is_stalled(holder) && !self.calls(Some(node), holder));
         if !broken.is_subset(&self.nodes[node].doubted) {
             took += TIME_TO_FIND_A_DETOUR;
         }
@@ -590,50 +556,6 @@ impl World {
         self.strike(node, Strike { fault: Fault::Crash { noticed: true }, duration: HEARTBEAT });
     }
 
-<<<<<<< main
-    fn fetch_blocks(
-        &self,
-        reader: usize,
-        query: QueryId,
-        blocks: &Blocks,
-        sources: &mut Sources,
-    ) -> Result<Vec<Rc<Stored>>, Failure> {
-        let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
-        let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
-        let held = outputs.iter().filter(|output| output.rows.0 > 0);
-        held.map(|output| {
-            let holder = &manifest.holders[output.holder as usize];
-            let (index, key) =
-                (holder.parse().unwrap_or_default(), (query, output.attempt, blocks.exchange));
-            sources.push((index, key));
-            // Whether it waits for long enough is decided at its end.
-            let later = self.nodes[index].outputs.get(&key).filter(|_| self.is_stalled(index));
-            later.cloned().map_or_else(|| self.fetch(Some(reader), holder, key), Ok)
-        })
-        .collect()
-    }
-
-||||||| base
-    fn fetch_blocks(
-        &self,
-        reader: usize,
-        query: QueryId,
-        blocks: &Blocks,
-        called: &mut BTreeSet<usize>,
-    ) -> Result<Vec<Rc<Stored>>, Failure> {
-        let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
-        let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
-        let held = outputs.iter().filter(|output| output.rows.0 > 0);
-        held.map(|output| {
-            let holder = &manifest.holders[output.holder as usize];
-            called.extend(holder.parse().ok().filter(|&it: &usize| it != reader));
-            self.fetch(Some(reader), holder, (query, output.attempt, blocks.exchange))
-        })
-        .collect()
-    }
-
-=======
->>>>>>> growth
     /// Reads an output, for a worker or else for the coordinator.
     pub(super) fn fetch(
         &self,

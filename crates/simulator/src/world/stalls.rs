@@ -1,12 +1,13 @@
 //! Workers that stall in turn for as long as queries run, and readers that outlast a stall.
 //!
 //! Here an attempt needs the outputs that it was told of until it ends, as a real one may. It waits for
-//! a holder that is paused, and fails if an output has been dropped meanwhile.
+//! a holder that is paused, and fails if an output has been dropped meanwhile. If the output has moved,
+//! it waits only for as long as it had worked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pivotwell_protocol::{AttemptId, Failure, QueryId, WorkerId};
+use pivotwell_protocol::{AttemptId, Failure, QueryId, Stall, StalledReader, WorkerId};
 use rand::seq::IndexedRandom;
 
 use super::node::{OutputKey, READ_DEADLINE};
@@ -32,6 +33,8 @@ pub struct OpenReads {
 #[derive(Default)]
 struct Silence {
     length: Duration,
+    /// How long the reader had worked before it.
+    worked: Duration,
     /// For each holder, how much of it came before the reader was last told to wait.
     excused: BTreeMap<usize, Duration>,
 }
@@ -49,8 +52,23 @@ impl Stalls {
 }
 
 impl OpenReads {
-    pub fn begin(&mut self, attempt: (WorkerId, QueryId, AttemptId), sources: Sources) {
-        self.attempts.insert(attempt, (sources, Silence::default()));
+    pub fn begin(
+        &mut self,
+        attempt: (WorkerId, QueryId, AttemptId),
+        sources: Sources,
+        worked: Duration,
+    ) {
+        self.attempts.insert(attempt, (sources, Silence { worked, ..Silence::default() }));
+    }
+
+    /// The readers on `worker` that can only wait, for its heartbeat.
+    pub fn stalled(&self, worker: WorkerId) -> impl Iterator<Item = StalledReader> {
+        let own = self.attempts.iter().filter(move |(attempt, _)| attempt.0 == worker);
+        own.filter_map(|(&(_, query, attempt), (sources, silence))| {
+            let holder = sources.first().filter(|_| !silence.length.is_zero())?.0.to_string();
+            let stall = Stall { waited: silence.length, is_lagging: false };
+            Some(StalledReader { query, attempt: Some(attempt), holder, stall })
+        })
     }
 
     pub fn await_holder(&mut self, reader: WorkerId, holder: usize) {
@@ -95,6 +113,9 @@ impl World {
                 }
                 Ok(_) => {}
                 Err(_) if self.is_stalled(holder) && silence.length < deadline => {
+                    if silence.length >= silence.worked && self.nodes[node].knows_move_of(key) {
+                        return Some(Err(Failure::InputMoved));
+                    }
                     unread.push((holder, key))
                 }
                 Err(failure) => return Some(Err(failure)),

@@ -15,6 +15,7 @@ use pivotwell_protocol::{
 use super::READ_DEADLINE;
 use crate::execute::Stored;
 use crate::world::World;
+use crate::world::stalls::Sources;
 
 const TIME_OF_A_SLOW_REPLY: Duration = Duration::from_secs(1);
 
@@ -26,6 +27,8 @@ pub struct Reading {
     /// By the attempt that the manifest names.
     read: BTreeMap<(ExchangeId, AttemptId), Rc<Stored>>,
     pub called: BTreeSet<usize>,
+    /// Where it has found what it has read.
+    pub sources: Sources,
     /// The holder that it waits for, and whether that one answers at all.
     pub awaited: Option<(usize, bool)>,
 }
@@ -47,8 +50,8 @@ impl World {
     pub(super) fn begin_reading(&self, node: usize, worker: WorkerId, task: Task) -> Reading {
         let own = self.nodes[node].manifests.iter().filter(|(key, _)| key.0 == task.query);
         let manifests = own.map(|(key, manifest)| (key.1, manifest.clone())).collect();
-        let (read, called, awaited) = Default::default();
-        Reading { task, worker, began: self.now, manifests, read, called, awaited }
+        let (read, called, sources, awaited) = Default::default();
+        Reading { task, worker, began: self.now, manifests, read, called, sources, awaited }
     }
 
     /// If it has to wait, it sets `awaited` and fails.
@@ -70,8 +73,12 @@ impl World {
             let (address, attempt) = moved.map_or(listed, |it| (&it.holder, it.to));
             let holder: usize = address.parse().unwrap_or_default();
             reading.called.extend(Some(holder).filter(|&it| it != node));
+            let key = (query, attempt, exchange);
+            // Whether it waits long enough for a holder that is stalled is decided at its end.
+            let later = self.nodes[holder].outputs.get(&key).filter(|_| self.is_stalled(holder));
             let answers = self.reaches(Some(node), holder);
             let until = match answers {
+                _ if later.is_some() => Duration::ZERO,
                 true if holder == node => Duration::ZERO,
                 true => self.nodes[holder].slow_until.min(reading.began + TIME_OF_A_SLOW_REPLY),
                 false => {
@@ -83,7 +90,8 @@ impl World {
                 reading.awaited = Some((holder, answers));
                 return Err(Failure::Cancelled);
             }
-            let stored = self.fetch(Some(node), address, (query, attempt, exchange))?;
+            let stored = later.cloned().map_or_else(|| self.fetch(Some(node), address, key), Ok)?;
+            reading.sources.push((holder, key));
             reading.read.insert((exchange, output.attempt), stored.clone());
             Ok(stored)
         });
