@@ -124,6 +124,10 @@ impl Audit<'_> {
 
 /// Adds the entries for the `edits` of a commit. What the cluster does by itself is left out.
 pub(crate) fn save(db: &Transaction, edits: &[Edit]) -> Result<()> {
+    insert(db, &entries_of(edits))
+}
+
+pub(crate) fn entries_of(edits: &[Edit]) -> Vec<AuditEntry> {
     let (occurred_at, mut user, mut entries) = (now(), None, Vec::new());
     for edit in edits {
         if let Edit::ActAs(actor) = edit {
@@ -140,7 +144,7 @@ pub(crate) fn save(db: &Transaction, edits: &[Edit]) -> Result<()> {
     }
     // Nobody else may learn of a session's temporary relations.
     entries.retain(|it| !it.is_about_temporary());
-    insert(db, &entries)
+    entries
 }
 
 fn insert(db: &Transaction, entries: &[AuditEntry]) -> Result<()> {

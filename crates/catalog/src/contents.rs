@@ -71,12 +71,15 @@ impl Written {
 pub(crate) enum Meaning {
     Nothing,
     Table(i64),
-<<<<<<< main
-    View(Arc<View>),
-||||||| base
-    View(View),
-=======
+    /// With its [`View::id`].
     View(String),
+}
+
+impl Meaning {
+    /// Nothing, unless it is a view's name.
+    pub(crate) fn of_view(name: &str, directory: &Directory) -> Self {
+        directory.view_body(name).cloned().map_or(Self::Nothing, Self::View)
+    }
 }
 
 /// Why a table is given new contents.
@@ -101,7 +104,6 @@ impl Refill {
             Self::Alter => Need::Ownership,
         }
     }
->>>>>>> growth
 }
 
 pub(crate) type Revise = Box<dyn Fn(&Table) -> Result<Table> + Send + Sync>;
@@ -173,30 +175,20 @@ pub(crate) enum Edit {
         wanted: bool,
     },
     CreateView {
-<<<<<<< main
+        name: String,
         view: Arc<View>,
-||||||| base
-        view: View,
-=======
-        name: QualifiedName,
-        view: View,
         full_names: FullNames,
->>>>>>> growth
         replace: bool,
     },
     DropView {
-        name: QualifiedName,
+        name: String,
         if_exists: bool,
     },
     Users(UserChange),
-<<<<<<< main
+    Directory(DirectoryChange),
     /// A statement has found nothing to do. Its success rests on earlier commits, which no replica may
     /// have yet, so it commits and is confirmed like any other.
     Idle,
-||||||| base
-=======
-    Directory(DirectoryChange),
->>>>>>> growth
     /// A statement that wrote has read this table, as of `revision` or later.
     Read {
         table: Arc<Table>,
@@ -274,15 +266,9 @@ impl Edit {
     pub fn is_premise(&self) -> bool {
         matches!(
             self,
-<<<<<<< main
-            Self::Read { .. }
-                | Self::ReadView(..)
-||||||| base
-            Self::Read { .. }
-=======
             Self::ActAs(_)
                 | Self::Read { .. }
->>>>>>> growth
+                | Self::ReadView(..)
                 | Self::Expect { .. }
                 | Self::MostCopies { .. }
                 | Self::Require(_)
@@ -308,8 +294,7 @@ impl Edit {
     /// The same, of a table or a view.
     pub fn redefined_name(&self) -> Option<&str> {
         match self {
-            Self::CreateView { view, .. } => Some(&view.name),
-            Self::DropView { name, .. } => Some(name),
+            Self::CreateView { name, .. } | Self::DropView { name, .. } => Some(name),
             _ => self.redefined_table(),
         }
     }
@@ -333,33 +318,22 @@ impl Contents {
     }
 
     pub(crate) fn meaning(&self, name: &str) -> Meaning {
-        let view = || self.view(name).map_or(Meaning::Nothing, |it| Meaning::View(it.id.clone()));
+        let view = || Meaning::of_view(name, &self.directory);
         self.tables.get(name).map_or_else(view, |table| Meaning::Table(table.id))
     }
 
-<<<<<<< main
     /// Whether `edit` drops something that is not there, and need not be.
     pub(crate) fn is_idle(&self, edit: &Edit) -> bool {
         match edit {
             Edit::DropTable { name, if_exists: true } => !self.tables.contains_key(name),
-            Edit::DropView { name, if_exists: true } => !self.views.contains_key(name),
+            Edit::DropView { name, if_exists: true } => self.directory.view_body(name).is_none(),
             _ => false,
         }
     }
 
-    /// A longer name that an earlier version has accepted stays in use, and can be replaced.
-    fn check_length(&self, name: &str) -> Result<()> {
-        match self.meaning(name) {
-            Meaning::Nothing => check_name_length(name),
-            _ => Ok(()),
-||||||| base
-=======
     /// The query of the view with this full name.
-    pub fn view(&self, name: &str) -> Option<&View> {
-        match &self.directory.relation(&QualifiedName::from_text(name)).ok()?.kind {
-            RelationKind::View(links) => self.views.get(&links.body),
-            _ => None,
-        }
+    pub fn view(&self, name: &str) -> Option<&Arc<View>> {
+        self.views.get(self.directory.view_body(name)?)
     }
 
     /// Fails unless `who` may make the edit. It has no wildcard, so a new edit must say what it needs.
@@ -397,13 +371,14 @@ impl Contents {
             Edit::Merge { .. }
             | Edit::CarryOver { .. }
             | Edit::Relocate { .. }
+            | Edit::Idle
             | Edit::ActAs(_)
+            | Edit::ReadView(..)
             | Edit::Read { .. }
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
             | Edit::Require(_)
             | Edit::KeysChecked { .. } => Ok(()),
->>>>>>> growth
         }
     }
 
@@ -418,16 +393,6 @@ impl Contents {
                 (self.just_made, self.warning) = (None, None);
             }
             Edit::CreateTable { table, layout, replace } => {
-<<<<<<< main
-                let name = &table.definition.name;
-                self.check_length(name)?;
-                if self.views.contains_key(name) {
-                    return Err(taken(name));
-||||||| base
-                let name = &table.definition.name;
-                if self.views.contains_key(name) {
-                    return Err(taken(name));
-=======
                 let (name, kind) = (table.definition.full_name(), RelationKind::Table(table.id));
                 self.directory_mut().create_relation(who, &name, kind, *replace)?;
                 self.add_table(table, layout.as_ref());
@@ -435,7 +400,6 @@ impl Contents {
             Edit::Refill { old, table, layout, reason } => {
                 if self.meaning(&table.definition.name) != Meaning::Table(*old) {
                     return Err(conflict(&table.definition.name));
->>>>>>> growth
                 }
                 self.directory_mut().refill(
                     who,
@@ -494,36 +458,14 @@ impl Contents {
             }
             Edit::Revise { table, revise } => self.revise(table, revise)?,
             Edit::AutoAnalyze { table, wanted } => _ = self.auto_analyze.insert(*table, *wanted),
-<<<<<<< main
-            Edit::CreateView { view, replace } => {
-                let name = &view.name;
-                self.check_length(name)?;
-                if self.tables.contains_key(name) {
-                    return Err(taken(name));
-                }
-                let views = Arc::make_mut(&mut self.views);
-                if views.insert(name.clone(), view.clone()).is_some() && !replace {
-                    return Err(taken(name).with_hint("Drop it first, or use CREATE OR REPLACE."));
-                }
-||||||| base
-            Edit::CreateView { view, replace } => {
-                let name = &view.name;
-                if self.tables.contains_key(name) {
-                    return Err(taken(name));
-                }
-                let views = Arc::make_mut(&mut self.views);
-                if views.insert(name.clone(), view.clone()).is_some() && !replace {
-                    return Err(taken(name).with_hint("Drop it first, or use CREATE OR REPLACE."));
-                }
-=======
             Edit::CreateView { name, view, full_names, replace } => {
-                self.directory_mut().create_view(who, name, &view.id, full_names, *replace)?;
+                let name = QualifiedName::from_text(name);
+                self.directory_mut().create_view(who, &name, &view.id, full_names, *replace)?;
                 Arc::make_mut(&mut self.views).insert(view.id.clone(), view.clone());
                 self.forget_unnamed_views();
->>>>>>> growth
             }
-            Edit::DropView { name, .. } if self.view(&name.to_string()).is_some() => {
-                self.directory_mut().drop_relation(who, name)?;
+            Edit::DropView { name, .. } if self.view(name).is_some() => {
+                self.directory_mut().drop_relation(who, &QualifiedName::from_text(name))?;
                 self.forget_unnamed_views();
             }
             Edit::DropView { name, if_exists: false } => {

@@ -56,7 +56,6 @@ const PAGE_ROWS: usize = 1024;
 pub(crate) const SYNCS: &str = "syncs";
 
 thread_local! {
-<<<<<<< main
     static IS_IN_A_HURRY: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -64,16 +63,6 @@ thread_local! {
 /// tries a new one. The usual wait for an answer would outlast the lease.
 pub fn hurry_this_thread() {
     IS_IN_A_HURRY.set(true);
-||||||| base
-=======
-    static HURRIES_READS: Cell<bool> = const { Cell::new(false) };
-}
-
-/// For the thread that renews a lease. From now on each of its reads soon gives up a connection that
-/// is silent, and tries a new one. The usual wait for an answer would outlast the lease.
-pub fn hurry_reads_of_this_thread() {
-    HURRIES_READS.set(true);
->>>>>>> growth
 }
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
@@ -446,14 +435,8 @@ impl Database {
         loop {
             self.check_memory()?;
             let transaction = Transaction::new(self.begin(loan.connection.take(), access)?);
-<<<<<<< main
             if !again && access != Access::Serial && IS_IN_A_HURRY.get() {
                 transaction.connection.borrow_mut().hurry();
-||||||| base
-=======
-            if !again && matches!(access, Access::Read | Access::Glance) && HURRIES_READS.get() {
-                transaction.hurry();
->>>>>>> growth
             }
             let outcome = (self.check_commit_log(&transaction, access))
                 .and_then(|()| body(&transaction))
@@ -481,17 +464,15 @@ impl Transaction {
         Self { connection: RefCell::new(connection), advanced: RefCell::default() }
     }
 
-<<<<<<< main
     /// See [`Connection::run`].
     pub(crate) fn run(&self) -> Option<u64> {
         self.connection.borrow().run()
-||||||| base
-=======
+    }
+
     /// On an empty SQLite database, in a temporary file that goes with it. It never commits.
     pub(crate) fn on_scratch_database() -> Result<Self> {
         let mut handle = sqlite::Handle::open("".as_ref())?;
         handle.begin(Access::Serial).map(|()| Self::new(Box::new(handle)))
->>>>>>> growth
     }
 
     /// Returns how many rows it changed.
@@ -567,11 +548,6 @@ impl Transaction {
     pub fn counter(&self, counter: &str) -> Result<u64> {
         let sql = "SELECT value FROM counters WHERE name = $1";
         Ok(self.value(sql, &crate::values![counter])?.unwrap_or(0))
-    }
-
-    /// For one that must leave time to try another connection, if this one is dead.
-    pub(crate) fn hurry(&self) {
-        self.connection.borrow_mut().hurry()
     }
 
     /// For one that copies the whole catalog.

@@ -8,7 +8,7 @@ use pivotwell_protocol::{CommitId, EpochId, Holder, Result};
 use pivotwell_replication::{Epoch, Epochs, History, LEAP, Replica};
 
 use crate::history::forget_running_queries;
-use crate::manifests::{REVISION, add_epochs, note_present, read_epochs};
+use crate::manifests::{REVISION, add_epochs, note_disks_changed, note_present, read_epochs};
 use crate::replica_records::begin_lineage;
 use crate::{Catalog, Durability, Period, Transaction, replica_set, unproven, values};
 
@@ -86,5 +86,7 @@ fn give_up(db: &Transaction, seen: &[CommitId]) -> Result<()> {
         lacked().map(|it| values![it.epoch.0 as i64, it.revision]),
     )?;
     let latest = lacked().map(|it| it.revision).max().unwrap_or(0);
-    db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?)).map(drop)
+    db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?))?;
+    // That may be a leap, which gives up the disks that lie behind it.
+    note_disks_changed(db)
 }

@@ -14,13 +14,9 @@ mod counts;
 mod database;
 mod directory;
 pub mod encoding;
-<<<<<<< main
-mod giving_up;
-||||||| base
-=======
 mod gateway_sessions;
+mod giving_up;
 mod grouping;
->>>>>>> growth
 mod history;
 mod home;
 mod journals;
@@ -35,12 +31,8 @@ mod recorder;
 mod replica_keys;
 mod replica_records;
 mod replica_set;
-<<<<<<< main
 mod reset_at_start;
-||||||| base
-=======
 mod samples;
->>>>>>> growth
 mod statistics;
 mod tables;
 #[cfg(test)]
@@ -63,26 +55,14 @@ use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
 pub use audit::{Audit, AuditEntry};
 pub use backup::{back_up, restore};
-<<<<<<< main
-pub use contents::{Contents, Written, check_name_length, conflict, is_conflict, keys_conflict};
-||||||| base
-pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
-=======
 pub use column_types::is_equal_as_stored;
 pub use contents::{
-    Contents, Refill, Written, conflict, is_conflict, keys_conflict, not_gathered, row_conflict,
-    rows_sorted,
+    Contents, Refill, Written, check_name_length, conflict, is_conflict, keys_conflict,
+    not_gathered, row_conflict, rows_sorted,
 };
->>>>>>> growth
 pub use counts::{Count, Health};
 pub use database::address::has_password;
-<<<<<<< main
 pub use database::{PATIENCE, Period, hurry_this_thread, missing_commit, unproven};
-||||||| base
-pub use database::{PATIENCE, Period, unproven};
-=======
-pub use database::{PATIENCE, Period, hurry_reads_of_this_thread, unproven};
->>>>>>> growth
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use directory::{
     Acl, Actor, Directory, DirectoryChange, DirectoryUpdate, Grant, GrantAction, GrantChange,
@@ -96,44 +76,20 @@ pub use history::{
 };
 pub use home::Doubt;
 pub use manifests::{
-<<<<<<< main
-    AsOf, Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
-    Rounding, SignOfLife, disks_changed, is_uncommitted,
-||||||| base
-    Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
-    Rounding, SignOfLife, disks_changed, is_uncommitted,
-=======
-    Change, Checked, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout, LocatedRows,
-    Manifest, ManifestStore, Manifests, Relisting, Rounding, SignOfLife, disks_changed,
-    is_uncommitted,
->>>>>>> growth
+    AsOf, Change, Checked, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout,
+    LocatedRows, Manifest, ManifestStore, Manifests, Relisting, Rounding, SignOfLife,
+    disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use passes::{RecordedPasses, shared_session};
 pub use recorder::QueryChange;
-<<<<<<< main
-pub use replica_records::{ReplicaContents, ReplicaRecord};
-||||||| base
-pub use replica_records::ReplicaRecord;
-=======
-pub use replica_records::{RecordBytes, ReplicaRecord};
->>>>>>> growth
+pub use replica_records::{RecordBytes, ReplicaContents, ReplicaRecord};
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
-<<<<<<< main
 pub use uncommitted::{Commit, KeysInDoubt, QueryReads, Reading, Removal, Scope};
-pub use users::{Author, PUBLIC, Readable, User, UserChange, UserOptions, Users};
-pub use views::{Reads, View, Views};
-||||||| base
-pub use uncommitted::{Commit, Scope};
-pub use users::{PUBLIC, Readable, User, UserChange, UserOptions, Users};
-pub use views::{Reads, View, Views};
-=======
-pub use uncommitted::{Commit, Scope};
-pub use users::{PUBLIC, User, UserChange, UserOptions, Users};
+pub use users::{Author, PUBLIC, User, UserChange, UserOptions, Users};
 pub use views::{FullNames, Reads, View, Views};
->>>>>>> growth
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
 ///

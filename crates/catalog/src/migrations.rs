@@ -57,13 +57,10 @@ const MIGRATIONS: &[Migration] = &[
     migration!("commit-ids"),
     migration!("catalog-replicas"),
     migration!("first-catalog-replicas"),
-<<<<<<< main
     migration!("unsettled"),
     migration!("given-up-commits"),
     migration!("keyless-backups"),
     migration!("former-workers"),
-||||||| base
-=======
     migration!("directory", crate::directory::store::convert),
     migration!("grants-in-directory"),
     migration!("file-records", file_records::convert),
@@ -71,7 +68,6 @@ const MIGRATIONS: &[Migration] = &[
     migration!("table-samples", crate::samples::convert),
     migration!("deletions"),
     migration!("gateway-sessions"),
->>>>>>> growth
 ];
 
 /// Rises with every change of the layout.
@@ -80,8 +76,12 @@ pub(crate) const LAYOUT: u64 = MIGRATIONS.len() as u64;
 /// The tables that a backup copies, in the order in which the scripts make them. The log of commits
 /// is left out, since it describes one database.
 pub(crate) fn tables() -> Vec<&'static str> {
+    tables_of(LAYOUT)
+}
+
+pub(crate) fn tables_of(layout: u64) -> Vec<&'static str> {
     let mut tables = Vec::new();
-    for line in MIGRATIONS.iter().flat_map(|it| it.script.lines()) {
+    for line in MIGRATIONS[..layout as usize].iter().flat_map(|it| it.script.lines()) {
         let words = Vec::from_iter(line.split([' ', '(', ';']));
         match words[..] {
             ["CREATE", "TABLE", name, ..] => tables.push(name),

@@ -10,14 +10,8 @@ use chrono::{DateTime, Utc};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term};
 use pivotwell_replication::Origin;
 
-<<<<<<< main
 use crate::database::repeated;
 use crate::{Catalog, Durability, Row, Transaction, journals, values};
-||||||| base
-use crate::{Catalog, Durability, Row, values};
-=======
-use crate::{Catalog, Durability, Row, Transaction, values};
->>>>>>> growth
 
 /// A coordinator that has not renewed its lease for this long has lost it.
 pub const LEASE: Duration = Duration::from_secs(4);
@@ -119,11 +113,7 @@ impl Catalog {
     pub fn renew(&self, seats: usize, news: &[u8]) -> Result<()> {
         let (id, Member { name, version, address, sql, flight, http }) = self.member();
         let epoch = self.0.epoch.lock().0 as i64;
-        let mut is_first_try = true;
-        let mut renew = |db: &Transaction| {
-            if std::mem::take(&mut is_first_try) {
-                db.hurry();
-            }
+        self.database().write_rows(Durability::Soon, |db| {
             db.execute(
                 "INSERT INTO coordinators
                  VALUES ($1, $2, $3, $4, $5, $6, $7, now_micros(), 0, $8, $9, $10)
@@ -132,8 +122,7 @@ impl Catalog {
                 &values![id, name, version, address, sql, flight, http, seats, news, epoch],
             )
             .map(drop)
-        };
-        crate::database::repeated(|| self.database().write_rows(Durability::Soon, &mut renew))
+        })
     }
 
     /// Gives up the lease, so that nobody waits for it to run out.

@@ -5,12 +5,8 @@
 //! - Each is fenced. Unless the query's row still has the owner's epoch, nothing of it is written.
 //! - While the database is away they wait, and are tried again. That is safe even after a commit
 //!   whose outcome is unknown, because a change that is made twice changes nothing.
-<<<<<<< main
 //! - The first try may still arrive after later changes, and must not undo an outcome that they gave.
-||||||| base
-=======
 //! - A second thread waits for SQLite's disk, so that no query's beginning waits for another's end.
->>>>>>> growth
 
 mod reopening;
 pub(crate) mod unsettled;
@@ -84,13 +80,9 @@ struct Writer {
     broken: HashSet<Term>,
     reads: Reads,
     denials: Denials,
-<<<<<<< main
     /// Refused changes without which a row would go on lying about its effect. They fit in any order.
     owed: VecDeque<Pending>,
-||||||| base
-=======
     answers: mpsc::Sender<Vec<Answer>>,
->>>>>>> growth
 }
 
 /// A change that has been written or refused.
@@ -99,26 +91,18 @@ type Answer = (Pending, Result<()>);
 impl Recorder {
     pub fn start(database: Database) -> Result<Self> {
         let (sender, pending) = mpsc::channel();
-<<<<<<< main
         let (denials, reads) = (Denials::default(), Reads::default());
+        let ((answers, written), disk) = (mpsc::channel(), database.clone());
+        let syncing = std::thread::Builder::new().name("recorder-sync".into());
+        syncing.spawn(move || answer_when_durable(&disk, &written)).map_err(Error::internal)?;
         let mut writer = Writer {
             database,
             broken: HashSet::new(),
             owed: VecDeque::new(),
             reads: reads.clone(),
             denials: denials.clone(),
+            answers,
         };
-||||||| base
-        let denials = Denials::default();
-        let mut writer = Writer { database, broken: HashSet::new(), denials: denials.clone() };
-=======
-        let denials = Denials::default();
-        let ((answers, written), disk) = (mpsc::channel(), database.clone());
-        let syncing = std::thread::Builder::new().name("recorder-sync".into());
-        syncing.spawn(move || answer_when_durable(&disk, &written)).map_err(Error::internal)?;
-        let mut writer =
-            Writer { database, broken: HashSet::new(), denials: denials.clone(), answers };
->>>>>>> growth
         let write = move || {
             let mut tried_at = Instant::now();
             loop {
@@ -173,32 +157,10 @@ impl Writer {
             matches!(it.change, QueryChange::Save(_)) && self.broken.contains(&it.term)
         };
         let gap = || Err(Error::internal("an earlier part of the query's record was lost"));
-        self.answer(batch.extract_if(.., after_gap).map(|refused| (refused, gap())));
+        let refused = batch.extract_if(.., after_gap).map(|refused| (refused, gap())).collect();
+        self.answer(refused);
         match self.commit(&batch) {
-<<<<<<< main
-            Ok(fenced) => self.answer(batch, &fenced),
-||||||| base
-            Ok(fenced) => batch.into_iter().enumerate().for_each(|(place, pending)| {
-                if matches!(pending.change, QueryChange::End { .. }) {
-                    self.broken.remove(&pending.term);
-                }
-                (pending.done)(if fenced.contains(&place) {
-                    Err(Error::taken_over())
-                } else {
-                    Ok(())
-                });
-            }),
-=======
-            Ok(fenced) => {
-                for ended in batch.iter().filter(|it| matches!(it.change, QueryChange::End { .. }))
-                {
-                    self.broken.remove(&ended.term);
-                }
-                let outcome =
-                    |at| if fenced.contains(&at) { Err(Error::taken_over()) } else { Ok(()) };
-                self.answer(batch.into_iter().zip((0..).map(outcome)));
-            }
->>>>>>> growth
+            Ok(fenced) => self.settle(batch, &fenced),
             // The fault may be one change's, and must not fail the others' queries.
             Err(_) if batch.len() > 1 => batch.into_iter().for_each(|one| self.write(vec![one])),
             Err(error) => batch.into_iter().for_each(|pending| {
@@ -206,30 +168,25 @@ impl Writer {
                 if matches!(pending.change, QueryChange::Save(_)) {
                     self.broken.insert(pending.term);
                 }
-<<<<<<< main
-                self.tell(pending, Err(error.clone()));
-||||||| base
-                (pending.done)(Err(error.clone()));
-=======
-                self.answer([(pending, Err(error.clone()))]);
->>>>>>> growth
+                self.answer(vec![(pending, Err(error.clone()))]);
             }),
         }
     }
 
-<<<<<<< main
-    fn answer(&mut self, batch: Vec<Pending>, fenced: &HashSet<usize>) {
-        let mut again = Vec::new();
+    /// Answers a batch that has committed, but for the fenced changes of reads that can go on.
+    fn settle(&mut self, batch: Vec<Pending>, fenced: &HashSet<usize>) {
+        let (mut answers, mut again) = (Vec::new(), Vec::new());
         for (place, pending) in batch.into_iter().enumerate() {
             match fenced.contains(&place) {
                 true if self.reads.reopen(&self.database, pending.term) => again.push(pending),
                 true => {
                     let why = reopening::why_fenced(&self.database, pending.term);
-                    self.tell(pending, Err(why));
+                    answers.push((pending, Err(why)));
                 }
-                false => self.tell(pending, Ok(())),
+                false => answers.push((pending, Ok(()))),
             }
         }
+        self.answer(answers);
         if !again.is_empty() {
             self.write(again);
         }
@@ -240,24 +197,27 @@ impl Writer {
             if self.commit(std::slice::from_ref(&pending)).is_err() {
                 return self.owed.push_back(pending);
             }
+            self.answer(vec![(pending, Ok(()))]);
         }
     }
 
-    fn tell(&mut self, pending: Pending, outcome: Result<()>) {
-        if matches!(pending.change, QueryChange::End { .. }) {
-            self.broken.remove(&pending.term);
-            self.reads.remove(pending.term);
-        }
-        let Pending { term, change, at, done } = pending;
-        let is_owed = matches!(change, QueryChange::RolledBack | QueryChange::Published);
-        if is_owed && outcome.is_err() && self.owed.len() < MOST_OWED {
-            self.owed.push_back(Pending { term, change, at, done: Box::new(drop) });
-        }
-        done(outcome);
-||||||| base
-=======
     /// A beginning is answered at once. All else keeps its order, in which a query's saves are counted.
-    fn answer(&self, answers: impl IntoIterator<Item = Answer>) {
+    fn answer(&mut self, answers: Vec<Answer>) {
+        for (Pending { term, change, at, .. }, outcome) in &answers {
+            let change = match change {
+                QueryChange::End { .. } => {
+                    self.broken.remove(term);
+                    self.reads.remove(*term);
+                    continue;
+                }
+                QueryChange::RolledBack => QueryChange::RolledBack,
+                QueryChange::Published => QueryChange::Published,
+                _ => continue,
+            };
+            if outcome.is_err() && self.owed.len() < MOST_OWED {
+                self.owed.push_back(Pending { term: *term, change, at: *at, done: Box::new(drop) });
+            }
+        }
         let (begun, others): (Vec<_>, Vec<_>) =
             answers.into_iter().partition(|it| matches!(it.0.change, QueryChange::Begin { .. }));
         begun.into_iter().for_each(|(pending, outcome)| (pending.done)(outcome));
@@ -265,7 +225,6 @@ impl Writer {
             // That thread ends only when this sender is dropped.
             let _ = self.answers.send(others);
         }
->>>>>>> growth
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
@@ -280,32 +239,8 @@ impl Writer {
                 .chain(unsettled::statements(batch))
                 .collect()
         };
-<<<<<<< main
-        // No work is done under a plan version that a loss of power could take out of the log,
-        // and no client gets rows or an end that it could take out of the history.
-        let is_acted_on = |it: &Pending| match &it.change {
-            QueryChange::Save(save) => !save.pivots.is_empty() || save.totals.rows_streamed.0 > 0,
-            QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
-            QueryChange::Begin { .. } | QueryChange::Queued(_) | QueryChange::Spent(_) => false,
-            QueryChange::GoesOn => false,
-            QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
-        };
-        let durability =
-            if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
-||||||| base
-        // No work is done under a plan version that a loss of power could take out of the log,
-        // and no client hears of an end that it could take out of the history.
-        let is_acted_on = |it: &Pending| match &it.change {
-            QueryChange::Save(save) => !save.pivots.is_empty(),
-            QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
-            QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
-        };
-        let durability =
-            if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
-=======
         let syncs = !self.database.can_sync_later() && batch.iter().any(must_be_durable);
         let durability = if syncs { Durability::Now } else { Durability::Soon };
->>>>>>> growth
         loop {
             match self.database.write_at_once(durability, statements) {
                 Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
@@ -316,12 +251,13 @@ impl Writer {
 }
 
 /// No work is done under a plan version that a loss of power could take out of the log, and no client
-/// hears of an end that it could take out of the history.
+/// gets rows or an end that it could take out of the history.
 fn must_be_durable(pending: &Pending) -> bool {
     match &pending.change {
-        QueryChange::Save(save) => !save.pivots.is_empty(),
+        QueryChange::Save(save) => !save.pivots.is_empty() || save.totals.rows_streamed.0 > 0,
         QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
-        QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+        QueryChange::Begin { .. } | QueryChange::Queued(_) | QueryChange::Spent(_) => false,
+        QueryChange::GoesOn | QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
     }
 }
 

@@ -4,6 +4,8 @@
 //!   the length of what is sealed: 8 bytes | a nonce: 12 | what is sealed
 //! ```
 //!
+//! The length's top bit is set for a frame of a record, and not for a key or an earlier version's record.
+//!
 //! The catalog has a key for that. A backup of a version that kept no replicas lacks it, and reads them thus:
 //!
 //! - If it has users, by their secret. A snapshot begins with the key, sealed by that secret.
@@ -32,7 +34,16 @@ pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
 /// One that is there from that upgrade on.
 const HAD_KEYLESS_BACKUPS: &str = "had keyless backups";
 
+/// A bit of the length.
+const IS_FRAME: u64 = 1 << 63;
+
 type Key = [u8; 32];
+
+pub(crate) enum Opened {
+    Frame(Vec<u8>),
+    /// As earlier versions wrote them.
+    WholeRecord(Vec<u8>),
+}
 
 pub(crate) struct Keys {
     own: Key,
@@ -61,12 +72,17 @@ impl Keys {
         })
     }
 
-    pub fn seal(&self, record: Vec<u8>, is_snapshot: bool) -> Result<Vec<u8>> {
-        let Some(of_users) = self.of_users else {
-            return seal(&self.of_cluster.unwrap_or(self.own), record);
-        };
-        let head = if is_snapshot { self.wrap_own(of_users)? } else { Vec::new() };
-        Ok([head, seal(&self.own, record)?].concat())
+    /// What a snapshot begins with.
+    pub fn head(&self) -> Result<Vec<u8>> {
+        self.of_users.map_or(Ok(Vec::new()), |of_users| self.wrap_own(of_users))
+    }
+
+    pub fn seal(&self, frame: Vec<u8>) -> Result<Vec<u8>> {
+        seal(
+            &self.of_cluster.filter(|_| self.of_users.is_none()).unwrap_or(self.own),
+            frame,
+            IS_FRAME,
+        )
     }
 
     /// For every backup that lacks the key.
@@ -76,11 +92,11 @@ impl Keys {
         let mut wrappers = Vec::from_iter(others.map(|it| self.shared_with(*it)));
         let mut head = Vec::new();
         if !wrappers.is_empty() {
-            head = frame([0; NONCE_LEN], &own_public);
+            head = piece(0, [0; NONCE_LEN], &own_public);
         }
         wrappers.extend(Some(of_users).filter(|it| *it != self.own));
         for wrapper in wrappers {
-            head.extend(seal(&wrapper, self.own.into())?);
+            head.extend(seal(&wrapper, self.own.into(), 0)?);
         }
         Ok(head)
     }
@@ -89,31 +105,44 @@ impl Keys {
         derive(x25519(self.own, public))
     }
 
-    /// Takes the first record off `records`. `None` if it is damaged, or has another key.
-    pub fn open_next(&mut self, records: &mut &[u8]) -> Option<Vec<u8>> {
-        let length = u64::from_le_bytes(records.split_off(..8)?.try_into().ok()?);
-        let nonce = records.split_off(..NONCE_LEN)?;
-        let sealed = records.split_off(..usize::try_from(length).ok()?)?;
-        if let Ok(writer) = sealed.try_into() {
-            self.unwrapped = Some(self.shared_with(writer));
-            return self.open_next(records);
+    /// Takes the next frame or record from `take`, which gives so many bytes, or all that are left.
+    /// `None` if it is damaged, or has another key.
+    pub fn open_next(
+        &mut self,
+        mut take: impl FnMut(u64) -> Result<Vec<u8>>,
+    ) -> Result<Option<Opened>> {
+        loop {
+            let Ok(length) = take(size_of::<u64>() as u64)?.try_into().map(u64::from_le_bytes)
+            else {
+                return Ok(None);
+            };
+            let (nonce, sealed) = (take(NONCE_LEN as u64)?, take(length & !IS_FRAME)?);
+            if length & IS_FRAME != 0 {
+                return Ok(self.open(&nonce, &sealed).map(Opened::Frame));
+            }
+            // No record is as short as a key.
+            if let Ok(writer) = sealed[..].try_into() {
+                self.unwrapped = Some(self.shared_with(writer));
+            } else if sealed.len() == size_of::<Key>() + CHACHA20_POLY1305.tag_len() {
+                // It may be sealed for other backups.
+                let key = self.open(&nonce, &sealed).and_then(|key| key.try_into().ok());
+                self.unwrapped = key.or(self.unwrapped);
+            } else {
+                return Ok(self.open(&nonce, &sealed).map(Opened::WholeRecord));
+            }
         }
+    }
+
+    fn open(&self, nonce: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         let keys = [self.unwrapped, Some(self.own), self.of_users, self.of_cluster];
-        let opened = keys.iter().flatten().find_map(|key| {
+        keys.iter().flatten().find_map(|key| {
             let (nonce, mut bytes) =
                 (Nonce::try_assume_unique_for_key(nonce).ok()?, sealed.to_vec());
             let length =
                 cipher(key).ok()?.open_in_place(nonce, Aad::empty(), &mut bytes).ok()?.len();
             bytes.truncate(length);
             Some(bytes)
-        });
-        // No record is as short as a key.
-        if sealed.len() != size_of::<Key>() + CHACHA20_POLY1305.tag_len() {
-            return opened;
-        }
-        // It may be sealed for other backups.
-        self.unwrapped = opened.and_then(|key| key.try_into().ok()).or(self.unwrapped);
-        self.open_next(records)
+        })
     }
 }
 
@@ -175,14 +204,14 @@ fn cipher(key: &Key) -> Result<LessSafeKey> {
     UnboundKey::new(&CHACHA20_POLY1305, key).map(LessSafeKey::new).map_err(Error::internal)
 }
 
-fn seal(key: &Key, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
+fn seal(key: &Key, mut bytes: Vec<u8>, flag: u64) -> Result<Vec<u8>> {
     let nonce: [u8; NONCE_LEN] = rand::random();
     cipher(key)?
         .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
         .map_err(Error::internal)?;
-    Ok(frame(nonce, &bytes))
+    Ok(piece(flag, nonce, &bytes))
 }
 
-fn frame(nonce: [u8; NONCE_LEN], bytes: &[u8]) -> Vec<u8> {
-    [&(bytes.len() as u64).to_le_bytes()[..], &nonce, bytes].concat()
+fn piece(flag: u64, nonce: [u8; NONCE_LEN], bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u64 | flag).to_le_bytes()[..], &nonce, bytes].concat()
 }

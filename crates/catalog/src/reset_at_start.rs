@@ -56,7 +56,7 @@ impl ResetAtStart {
         let before = Users::load(db)?;
         let Some(change) = (self.reset)(&before) else { return Ok(()) };
         let mut after = before.clone();
-        after.apply(&change, |_| false)?;
+        after.apply(&change)?;
         users::save(db, &before, &after)?;
         crate::replica_records::begin_lineage(db)?;
         late_commits::request(db).map(drop)

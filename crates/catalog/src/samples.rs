@@ -23,10 +23,12 @@ pub(crate) fn load(
     for table in changed {
         table.statistics.sample =
             match db.value::<Option<bytes::Bytes>>(sql, &values![table.id, since])? {
-                Some(Some(new)) => Some(decode_batch(&new).map_err(Error::internal)?),
+                // No answer rests on it, so a table can do without one that is damaged.
+                Some(Some(new)) => decode_batch(&new).ok(),
                 Some(None) => before.get(&table.id).and_then(|was| was.statistics.sample.clone()),
                 None => None,
             };
+        table.statistics.sample.take_if(|_| table.definition.check_readable().is_err());
     }
     Ok(())
 }
@@ -64,7 +66,7 @@ pub(crate) fn convert(db: &Transaction) -> Result<()> {
             db.rows("SELECT id, version, statistics FROM tables WHERE id = $1", id.values())?
         {
             let (id, version): (i64, u64) = (row.get(0)?, row.get(1)?);
-            if let (rest, Some(sample)) = split_off_sample(&row.get::<bytes::Bytes>(2)?)? {
+            if let Some((rest, sample)) = split_off_sample(&row.get::<bytes::Bytes>(2)?) {
                 db.execute("UPDATE tables SET statistics = $2 WHERE id = $1", &values![id, rest])?;
                 db.execute(SAVE, &values![id, version, sample])?;
             }

@@ -85,28 +85,11 @@ impl Statistics {
     }
 }
 
-<<<<<<< main
-/// Of encoded statistics. The sample is by far their largest part. Nothing is left of damaged ones.
-pub(crate) fn without_sample(encoded: &[u8]) -> Result<Vec<u8>, Error> {
-    // It is also their last.
-    let Ok(((rows, bytes, columns), _)) = postcard::take_from_bytes(encoded) else {
-        return Ok(Vec::new());
-    };
-    postcard::to_stdvec(&Stored { rows, bytes, columns, sample: None }).map_err(Error::internal)
-||||||| base
-/// Of encoded statistics. The sample is by far their largest part.
-pub(crate) fn without_sample(encoded: &[u8]) -> Result<Vec<u8>, Error> {
-    // It is also their last.
-    let ((rows, bytes, columns), _) =
-        postcard::take_from_bytes(encoded).map_err(Error::internal)?;
-    postcard::to_stdvec(&Stored { rows, bytes, columns, sample: None }).map_err(Error::internal)
-=======
-/// Encoded statistics without their sample, and that sample.
-pub(crate) fn split_off_sample(encoded: &[u8]) -> Result<(Vec<u8>, Option<Vec<u8>>), Error> {
-    let mut stored: Stored = postcard::from_bytes(encoded).map_err(Error::internal)?;
-    let sample = stored.sample.take();
-    Ok((postcard::to_stdvec(&stored).map_err(Error::internal)?, sample))
->>>>>>> growth
+/// Encoded statistics without their sample, and that sample. `None` if they have none, or are damaged.
+pub(crate) fn split_off_sample(encoded: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let mut stored: Stored = postcard::from_bytes(encoded).ok()?;
+    let sample = stored.sample.take()?;
+    Some((postcard::to_stdvec(&stored).ok()?, sample))
 }
 
 fn encode_range((min, max): (ScalarValue, ScalarValue)) -> Result<Vec<u8>, CodecError> {

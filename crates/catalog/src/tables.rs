@@ -15,20 +15,12 @@ use serde::{Deserialize, Serialize};
 use crate::contents::Edit;
 use crate::database::repeated;
 use crate::manifests::{REVISION, mark_dropped};
-<<<<<<< main
 use crate::statistics::decode_schema;
 use crate::unreadable::{encode_checked, stand_in};
-use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, column_types, values};
-||||||| base
-use crate::statistics::{decode_schema, encode_schema};
-use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, column_types, values};
-=======
-use crate::statistics::{decode_schema, encode_schema};
 use crate::{
     Catalog, Database, Durability, QualifiedName, Row, Statistics, Transaction, column_types,
     samples, values,
 };
->>>>>>> growth
 
 /// The counter that every change to a table advances. It also gives out their ids.
 const VERSION: &str = "tables";
@@ -254,32 +246,18 @@ pub(crate) fn save(db: &Transaction, before: &Arc<ByName>, after: &Arc<ByName>) 
     let rows = after.values().filter(is_changed).map(|table| {
         let TableDefinition { name, location, schema, declared, format } = &table.definition;
         let format = postcard::to_stdvec(format).map_err(Error::internal)?;
-<<<<<<< main
-        let statistics = table.statistics.encode().map_err(Error::internal)?;
-        let (id, schema, analyzed_at) =
-            (table.id, encode_checked(name, schema)?, table.analyzed_at);
-||||||| base
-        let statistics = table.statistics.encode().map_err(Error::internal)?;
-        let (id, schema, analyzed_at) = (table.id, encode_schema(schema)?, table.analyzed_at);
-=======
         samples::save(db, earlier.get(&table.id).copied(), table, version)?;
         let statistics = Statistics { sample: None, ..table.statistics.clone() };
         let statistics = statistics.encode().map_err(Error::internal)?;
-        let (id, schema, analyzed_at) = (table.id, encode_schema(schema)?, table.analyzed_at);
->>>>>>> growth
+        let (id, schema, analyzed_at) =
+            (table.id, encode_checked(name, schema)?, table.analyzed_at);
         Ok(values![id, version, name, location, schema, declared, statistics, analyzed_at, format])
     });
     let sql = "INSERT INTO tables
             (id, version, name, location, schema, declared, statistics, analyzed_at, format)
         VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
         ON CONFLICT (id) DO UPDATE
-<<<<<<< main
-        SET version = $2, schema = $5, statistics = $7, analyzed_at = $8, format = $9";
-||||||| base
-        ON CONFLICT (id) DO UPDATE SET version = $2, schema = $5, statistics = $7, analyzed_at = $8";
-=======
-        SET version = $2, name = $3, schema = $5, statistics = $7, analyzed_at = $8";
->>>>>>> growth
+        SET version = $2, name = $3, schema = $5, statistics = $7, analyzed_at = $8, format = $9";
     db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
 }
 
@@ -329,17 +307,9 @@ fn read_columns_and_format(row: &Row, is_stored: bool) -> Result<(SchemaRef, For
     // An older row ends before the fields that were added since, and zeros decode as their defaults.
     let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 8]].concat());
     let format = padded.map(|bytes| postcard::from_bytes(&bytes));
-<<<<<<< main
     let schema = decode_schema(&row.get::<Vec<u8>>(3)?)?;
-    let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::manifests::read_layout(0, &it));
-||||||| base
-    let (location, schema) = (row.get::<String>(2)?, decode_schema(&row.get::<Vec<u8>>(3)?)?);
-    let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::manifests::read_layout(0, &it));
-=======
-    let (location, schema) = (row.get::<String>(2)?, decode_schema(&row.get::<Vec<u8>>(3)?)?);
     let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::Layout::decode(0, &it));
->>>>>>> growth
-    let layout = layout.transpose().map_err(Error::internal)?.unwrap_or_default();
+    let layout = layout.transpose()?.unwrap_or_default();
     Ok((
         column_types::upgraded(schema, is_stored.then_some(&layout.constraints)),
         format.transpose().map_err(Error::internal)?.unwrap_or_default(),

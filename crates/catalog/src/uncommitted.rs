@@ -6,59 +6,28 @@
 //!
 //! - Its author still has the right to make them.
 //! - Each name that it changes still stands for what the transaction saw.
-<<<<<<< main
-//! - A table that it drops or replaces has gained no rows since then, or since a write or a
+//! - A table that it drops or replaces has gained or lost no rows since then, or since a write or a
 //!   [query](reads) of the transaction read it. Otherwise confirmed rows would go that it never saw.
-||||||| base
-//! - A table that it drops or replaces has gained no rows since then, or since a write of the
-//!   transaction read it. Otherwise confirmed rows would go that it never saw.
-=======
-//! - A table that it drops or replaces has gained or lost no rows since then, or since a write of the
-//!   transaction read it. Otherwise confirmed rows would go that it never saw.
->>>>>>> growth
 //! - A table that it replaces without naming `copies` has no more of them than the new one.
 //! - A table with keys has gained no rows since they were checked, that could repeat one.
 //! - No row that it deletes or updates has been deleted or updated by another.
 
-mod saving;
-
 mod keys;
 mod reads;
+mod saving;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-<<<<<<< main
-use pivotwell_protocol::{Error, QueryId, Result, Term, WriteId, WrittenFile};
-||||||| base
-use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
-=======
-use pivotwell_protocol::{Error, Result, Term, WriteId};
+use pivotwell_protocol::{Error, QueryId, Result, Term, WriteId};
 use pivotwell_snapshot::{RowsByFile, WrittenFile};
->>>>>>> growth
 
-<<<<<<< main
 pub use self::keys::KeysInDoubt;
 pub use self::reads::{QueryReads, Reading};
-use crate::contents::{Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict};
-use crate::manifests::{
-    Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
-};
-use crate::{Author, Catalog, Table, Transaction, UserChange};
-||||||| base
-use crate::contents::{
-    Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
-};
-use crate::manifests::{
-    Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
-};
-use crate::{Catalog, Table, Transaction};
-=======
 pub(crate) use self::saving::WaitingCommit;
 use crate::contents::{Contents, Edit, Meaning, Written, conflict_for, is_conflict};
-use crate::{Actor, Catalog, Checked, SessionCommit, Table};
->>>>>>> growth
+use crate::{Actor, Author, Catalog, Checked, SessionCommit, Table, UserChange};
 
 pub(crate) struct Uncommitted {
     scope: Scope,
@@ -68,18 +37,14 @@ pub(crate) struct Uncommitted {
     query_reads: QueryReads,
     /// What had committed when it last looked, and that with the edits. `None` while it has none.
     shown: Option<(Contents, Contents)>,
-<<<<<<< main
     /// How often the catalog had been recovered when it began.
     recoveries: u64,
     /// What it holds its [turns](keys) as, once it has asked for one.
     turn: Option<String>,
     /// Its writes whose rows in the history wait for its commit.
     unsettled: Vec<QueryId>,
-||||||| base
-=======
     /// Set if its session can move to another coordinator.
     commit_id: Option<SessionCommit>,
->>>>>>> growth
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -110,8 +75,8 @@ pub struct Commit {
     pub term: Option<Term>,
     /// The files of [`Catalog::written`], with the holders that they have now.
     pub files: BTreeMap<i64, Vec<WrittenFile>>,
-    /// The transactions whose rows its files have, each with its `term`. They commit with it, all or none.
-    pub gathered: Vec<(Catalog, Option<Term>)>,
+    /// The transactions whose rows its files have, each with its `author` and its `term`. They commit with it, all or none.
+    pub gathered: Vec<(Catalog, Option<Author>, Option<Term>)>,
 }
 
 impl Uncommitted {
@@ -141,165 +106,68 @@ impl Uncommitted {
         Ok(&mut self.shown.insert(shown).1)
     }
 
+    /// What the writes first read of the relation that has this `name` now, or in its place, and as of when.
+    fn first_read(&self, name: &str, now: &Contents, revision: u64) -> Option<(Meaning, u64)> {
+        let (meaning, mut has_kept_name, mut first) = (now.meaning(name), true, None);
+        for edit in self.edits.iter().rev().take_while(|it| it.redefined_name() != Some(name)) {
+            let (read_name, read, revision) = match edit {
+                Edit::Read { table, revision } => {
+                    (&table.definition.name, Meaning::Table(table.id), *revision)
+                }
+                Edit::ReadView(view, read) => (view, read.clone(), revision),
+                Edit::Directory(change) => {
+                    has_kept_name &= !change.vacates(name);
+                    continue;
+                }
+                _ => continue,
+            };
+            // It may have been renamed since it was read, and another may have its name.
+            let is_meant = read == meaning && read != Meaning::Nothing;
+            if is_meant || has_kept_name && read_name == name {
+                first = Some((read, revision));
+            }
+        }
+        first
+    }
+
     /// What `edit` rests on, if it is made now, at `revision`.
     fn premises(&self, edit: &Edit, now: &Contents, revision: u64) -> Vec<Edit> {
-<<<<<<< main
         let rests_on_now = self.scope == Scope::Several && !now.is_idle(edit);
         if let Some(name) = edit.redefined_name() {
-            let since = self.edits.iter().rev().take_while(|it| it.redefined_name() != Some(name));
-||||||| base
-        if let Some(name) = edit.redefined_table() {
-            let since = self.edits.iter().rev().take_while(|it| it.redefined_table() != Some(name));
-=======
-        if let Some(name) = edit.redefined_table() {
-            let since = self.edits.iter().rev().take_while(|it| it.redefined_table() != Some(name));
-            // A table may have been renamed since it was read, and another may have its name.
-            let is_meant = |read: &Table| {
-                now.meaning(name) == Meaning::Table(read.id)
-                    || read.definition.name == name
-                        && now.tables.values().all(|it| it.id != read.id)
-            };
->>>>>>> growth
-            let reads = since.filter_map(|it| match it {
-                Edit::Read { table, revision } if is_meant(table) => {
-                    Some((Meaning::Table(table.id), *revision))
-                }
-                Edit::ReadView(view, meaning) if view == name => Some((meaning.clone(), revision)),
-                _ => None,
-            });
             let seen = rests_on_now.then(|| (now.meaning(name), revision));
             let expect = |(meaning, revision)| Edit::Expect {
                 name: name.to_owned(),
                 meaning,
                 revision: Some(revision),
             };
-            return reads.last().or(seen).map(expect).into_iter().collect();
+            return self.first_read(name, now, revision).or(seen).map(expect).into_iter().collect();
         }
         let names = match edit {
-<<<<<<< main
             _ if !rests_on_now => &[][..],
-            Edit::Users(change) => change.granted_relations(),
-||||||| base
-            _ if self.scope != Scope::Several => &[][..],
-            Edit::DropView { name, .. } => std::slice::from_ref(name),
-            Edit::Users(change) => change.granted_relations(),
-=======
-            _ if self.scope != Scope::Several => &[][..],
-            Edit::DropView { name, .. } => std::slice::from_ref(name),
             Edit::Directory(change) => change.relations(),
->>>>>>> growth
             _ => &[],
         };
-<<<<<<< main
-        let expect = |name: &String| Edit::Expect {
-            name: name.clone(),
-            meaning: now.meaning(name),
-            revision: None,
-        };
-        names.iter().map(expect).collect()
-    }
-
-    /// Fails if a table has gained rows that the edits rest on its not having.
-    fn check_rows(&self, db: &Transaction, after: &Contents) -> Result<()> {
-        for edit in &self.edits {
-            if let Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) } =
-                edit
-                && has_rows_since(db, *id, *revision)?
-            {
-                return Err(conflict(name));
-            }
-        }
-        self.check_keys(db, after)
-    }
-
-    /// Fails if a table has been given more copies since a replacement of it was planned.
-    fn check_copies(&self, db: &Transaction) -> Result<()> {
-        let mut redefined = BTreeSet::new();
-        for edit in &self.edits {
-            if let Edit::MostCopies { name, copies } = edit
-                && !redefined.contains(name.as_str())
-                && has_more_copies(db, name, *copies)?
-            {
-                return Err(conflict(name));
-            }
-            redefined.extend(edit.redefined_table());
-        }
-        Ok(())
-||||||| base
-        let expect = |name: &String| Edit::Expect {
-            name: name.clone(),
-            meaning: now.meaning(name),
-            revision: None,
-        };
-        names.iter().map(expect).collect()
-    }
-
-    /// Fails if a table has gained rows that the edits rest on its not having.
-    fn check_rows(&self, db: &Transaction, after: &Contents) -> Result<()> {
-        let mut checked = BTreeMap::new();
-        for edit in &self.edits {
-            match edit {
-                Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) }
-                    if has_rows_since(db, *id, *revision)? =>
-                {
-                    return Err(conflict(name));
-                }
-                // The first check is the oldest.
-                Edit::KeysChecked { table, revision } if after.written.contains_key(&table.id) => {
-                    checked.entry(table.id).or_insert(*revision);
-                }
-                _ => {}
-            }
-        }
-        for (table, revision) in checked {
-            if has_rows_since(db, table, revision)? {
-                return Err(keys_conflict());
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if a table has been given more copies since a replacement of it was planned.
-    fn check_copies(&self, db: &Transaction) -> Result<()> {
-        let mut redefined = BTreeSet::new();
-        for edit in &self.edits {
-            if let Edit::MostCopies { name, copies } = edit
-                && !redefined.contains(name.as_str())
-                && has_more_copies(db, name, *copies)?
-            {
-                return Err(conflict(name));
-            }
-            redefined.extend(edit.redefined_table());
-        }
-        Ok(())
-=======
         let expect =
             |name: String| Edit::Expect { meaning: now.meaning(&name), name, revision: None };
         names.iter().map(ToString::to_string).map(expect).collect()
->>>>>>> growth
     }
 }
 
 impl Catalog {
     /// A handle whose changes wait for [`Self::commit`]. Its clones share them.
     pub fn begin(&self, scope: Scope) -> Self {
-<<<<<<< main
         let recoveries = self.recoveries();
         let uncommitted = Uncommitted {
             scope,
+            actor: None,
             edits: Vec::new(),
             query_reads: QueryReads::default(),
             shown: None,
             recoveries,
             turn: None,
             unsettled: Vec::new(),
+            commit_id: None,
         };
-||||||| base
-        let uncommitted = Uncommitted { scope, edits: Vec::new(), shown: None };
-=======
-        let uncommitted =
-            Uncommitted { scope, actor: None, edits: Vec::new(), shown: None, commit_id: None };
->>>>>>> growth
         Self(self.0.clone(), Some(Arc::new(Mutex::new(uncommitted))))
     }
 
@@ -361,23 +229,15 @@ impl Catalog {
         let before = uncommitted.edits.len();
         uncommitted.rebase(committed)?;
         let Some((base, mut now)) = uncommitted.shown.take() else { return Ok(()) };
-<<<<<<< main
-        let applied = edits.into_iter().try_for_each(|edit| {
-            let premises = uncommitted.premises(&edit, &now, revision);
-            // It must not drop what another transaction gives that name later.
-            let edit = if now.is_idle(&edit) { Edit::Idle } else { edit };
-            for edit in premises.into_iter().chain([edit]) {
-||||||| base
-        let applied = edits.into_iter().try_for_each(|edit| {
-            for edit in uncommitted.premises(&edit, &now, revision).into_iter().chain([edit]) {
-=======
         let mut edits = edits.into_iter().peekable();
         let author = uncommitted.actor.clone().filter(|_| edits.peek().is_some()).map(Edit::ActAs);
         let applied = author.into_iter().chain(edits).try_for_each(|edit| {
             let renames = matches!(&edit, Edit::Directory(change) if change.renames());
             let before_rename = renames.then(|| now.tables.clone());
-            for edit in uncommitted.premises(&edit, &now, revision).into_iter().chain([edit]) {
->>>>>>> growth
+            let premises = uncommitted.premises(&edit, &now, revision);
+            // It must not drop what another transaction gives that name later.
+            let edit = if now.is_idle(&edit) { Edit::Idle } else { edit };
+            for edit in premises.into_iter().chain([edit]) {
                 now.apply(&edit)?;
                 uncommitted.edits.push(edit);
             }
@@ -422,11 +282,19 @@ impl Catalog {
 
     /// Whether it locks users out, and changes nothing else.
     pub fn only_withdraws_access(&self) -> bool {
-<<<<<<< main
         let Some(uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return false };
-        let withdraws = |edit: &Edit| matches!(edit, Edit::Users(it) if it.withdraws_access());
+        let withdraws = |edit: &Edit| match edit {
+            Edit::Users(change) => change.withdraws_access(),
+            Edit::Directory(change) => change.withdraws_access(),
+            _ => false,
+        };
         let edits = || uncommitted.edits.iter();
         edits().any(withdraws) && edits().all(|it| withdraws(it) || it.changes_nothing())
+    }
+
+    /// What its commit will add to the audit log.
+    pub fn audit_entries(&self) -> Vec<crate::AuditEntry> {
+        self.1.as_ref().map_or_else(Vec::new, |it| crate::audit::entries_of(&it.lock().edits))
     }
 
     /// The committed tables and views that it drops or replaces.
@@ -442,16 +310,6 @@ impl Catalog {
                 is_view: matches!(old, Meaning::View(_)),
                 is_replaced: new != Meaning::Nothing,
             })
-||||||| base
-        let withdraws = |edit: &Edit| match edit {
-            Edit::Users(change) => change.withdraws_access(),
-            _ => edit.is_premise(),
-=======
-        let withdraws = |edit: &Edit| match edit {
-            Edit::Users(change) => change.withdraws_access(),
-            Edit::Directory(change) => change.withdraws_access(),
-            _ => edit.is_premise(),
->>>>>>> growth
         };
         names.into_iter().filter_map(removal).collect()
     }
@@ -527,37 +385,6 @@ impl Catalog {
         uncommitted.shown.take().map_or(Ok(()), |(base, _)| uncommitted.rebase(base).map(drop))
     }
 
-<<<<<<< main
-    /// For a write that is about to end before its transaction does.
-    pub fn note_uncommitted(&self, write: Term) {
-        if let Some(uncommitted) = self.1.as_ref().filter(|_| !self.is_idle()) {
-            uncommitted.lock().unsettled.push(write.query);
-            self.record(write, crate::QueryChange::Uncommitted(*self.0.epoch.lock()), drop);
-||||||| base
-    /// The tables to which others have added rows since the transaction checked their keys.
-    pub fn keys_in_doubt(&self) -> Result<Vec<Arc<Table>>> {
-        let (manifests, written) = (self.manifests()?, self.written());
-        let mut doubted = BTreeMap::new();
-        for edit in self.1.as_ref().map(|it| it.lock()).iter().flat_map(|it| &it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && written.contains_key(&table.id)
-                && manifests.tables.get(&table.id).is_some_and(|it| it.appended > *revision)
-            {
-                doubted.insert(table.id, table.clone());
-            }
-        }
-        Ok(doubted.into_values().collect())
-    }
-
-    /// No key is in the table twice, with the transaction's rows and those that it had at `checked`.
-    pub fn note_keys_checked(&self, checked_table: &Table, checked: u64) {
-        for edit in self.1.as_ref().map(|it| it.lock()).iter_mut().flat_map(|it| &mut it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && table.id == checked_table.id
-            {
-                *revision = checked;
-            }
-=======
     /// For the transaction of a sort: these `rows` of its files have been deleted since it read them.
     pub fn carry_over(&self, table: i64, rows: RowsByFile) -> Result<()> {
         self.edit([Edit::CarryOver { table, rows }])
@@ -568,114 +395,13 @@ impl Catalog {
         self.edit([Edit::Relocate { table, rows }])
     }
 
-    /// The tables to which others have added rows since the transaction checked their keys.
-    pub fn keys_in_doubt(&self) -> Result<Vec<Arc<Table>>> {
-        let (manifests, written) = (self.manifests()?, self.written());
-        let mut doubted = BTreeSet::new();
-        for edit in self.1.as_ref().map(|it| it.lock()).iter().flat_map(|it| &it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && written.contains_key(&table.id)
-                && manifests.tables.get(&table.id).is_some_and(|it| it.appended > *revision)
-            {
-                doubted.insert(table.id);
-            }
-        }
-        // Under the names that they have now.
-        Ok(self.tables().into_iter().filter(|it| doubted.contains(&it.id)).collect())
-    }
-
-    /// No key is in the table twice, with the transaction's rows and those that it had at `checked`.
-    pub fn note_keys_checked(&self, checked_table: &Table, checked: u64) {
-        for edit in self.1.as_ref().map(|it| it.lock()).iter_mut().flat_map(|it| &mut it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && table.id == checked_table.id
-            {
-                *revision = checked;
-            }
->>>>>>> growth
+    /// For a write that is about to end before its transaction does.
+    pub fn note_uncommitted(&self, write: Term) {
+        if let Some(uncommitted) = self.1.as_ref().filter(|_| !self.is_idle()) {
+            uncommitted.lock().unsettled.push(write.query);
+            self.record(write, crate::QueryChange::Uncommitted(*self.0.epoch.lock()), drop);
         }
     }
-<<<<<<< main
-
-    /// Makes all of the edits last, or none.
-    pub fn commit(&self, commit: &Commit) -> Result<()> {
-        let uncommitted = self.1.as_ref().ok_or_else(|| Error::internal("nothing is to commit"))?;
-        let (uncommitted, database) = (uncommitted.lock(), self.database());
-        self.commit_change(|db| self.save(db, &uncommitted, commit))?;
-        // The change stands. If it cannot be read back now, the next statement's refresh does so.
-        if let Err(error) = self.0.tables.catch_up(database) {
-            tracing::warn!(%error, "a change to a table could not be read back");
-        }
-        Ok(())
-    }
-
-    fn save(&self, db: &Transaction, uncommitted: &Uncommitted, commit: &Commit) -> Result<()> {
-        // An epoch begins only once the one before it is closed, so the first write decides.
-        let revision = commit.writes.first().map(|it| revise_in(db, it.write.epoch)).transpose()?;
-        commit.term.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
-        crate::recorder::unsettled::settle(db, &uncommitted.unsettled)?;
-        let shared = &self.0;
-        let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
-        let before = Contents::new(tables, views, shared.users.within(db)?);
-        commit.author.iter().try_for_each(|it| it.check(&before.users, &uncommitted.edits))?;
-        let after = uncommitted.replay(before.clone())?;
-        uncommitted.check_rows(db, &after)?;
-        uncommitted.check_query_reads(db, &before, &after)?;
-        uncommitted.check_copies(db)?;
-        check_disks(db, &commit.writes, commit.files.values().flatten())?;
-        crate::tables::save(db, &before.tables, &after.tables)?;
-        crate::views::save(db, &before.views, &after.views)?;
-        crate::users::save(db, &before.users, &after.users)?;
-        crate::counts::save(db, &after.auto_analyze)?;
-        for (&table, written) in &after.written {
-            let secured = commit.files.get(&table).filter(|it| it.len() == written.files.len());
-            let (Some(revision), Some(files)) = (revision, secured) else {
-                return Err(Error::internal("a commit lacks the files of its writes"));
-            };
-            save_written(db, revision, table, written, files)?;
-        }
-        Ok(())
-    }
-||||||| base
-
-    /// Makes all of the edits last, or none.
-    pub fn commit(&self, commit: &Commit) -> Result<()> {
-        let uncommitted = self.1.as_ref().ok_or_else(|| Error::internal("nothing is to commit"))?;
-        let (uncommitted, database) = (uncommitted.lock(), self.database());
-        self.commit_change(|db| self.save(db, &uncommitted, commit))?;
-        // The change stands. If it cannot be read back now, the next statement's refresh does so.
-        if let Err(error) = self.0.tables.catch_up(database) {
-            tracing::warn!(%error, "a change to a table could not be read back");
-        }
-        Ok(())
-    }
-
-    fn save(&self, db: &Transaction, uncommitted: &Uncommitted, commit: &Commit) -> Result<()> {
-        // An epoch begins only once the one before it is closed, so the first write decides.
-        let revision = commit.writes.first().map(|it| revise_in(db, it.write.epoch)).transpose()?;
-        commit.term.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
-        let shared = &self.0;
-        let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
-        let before = Contents::new(tables, views, shared.users.within(db)?);
-        let after = uncommitted.replay(before.clone())?;
-        uncommitted.check_rows(db, &after)?;
-        uncommitted.check_copies(db)?;
-        check_disks(db, &commit.writes, commit.files.values().flatten())?;
-        crate::tables::save(db, &before.tables, &after.tables)?;
-        crate::views::save(db, &before.views, &after.views)?;
-        crate::users::save(db, &before.users, &after.users)?;
-        crate::counts::save(db, &after.auto_analyze)?;
-        for (&table, written) in &after.written {
-            let secured = commit.files.get(&table).filter(|it| it.len() == written.files.len());
-            let (Some(revision), Some(files)) = (revision, secured) else {
-                return Err(Error::internal("a commit lacks the files of its writes"));
-            };
-            save_written(db, revision, table, written, files)?;
-        }
-        Ok(())
-    }
-=======
->>>>>>> growth
 }
 
 fn are_of(write: WriteId, files: &[Arc<WrittenFile>]) -> bool {

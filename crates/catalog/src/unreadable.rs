@@ -12,6 +12,8 @@ use crate::statistics::{decode_schema, encode_schema};
 use crate::{TableDefinition, View};
 
 const REASON: &str = "pivotwell.unreadable";
+/// The name that the relation had when its row was read. A view does not know its own.
+const NAME: &str = "pivotwell.unreadable.name";
 
 impl TableDefinition {
     pub fn check_readable(&self) -> Result<()> {
@@ -21,7 +23,7 @@ impl TableDefinition {
 
 impl View {
     pub fn check_readable(&self) -> Result<()> {
-        check(&self.name, &self.schema)
+        check(self.schema.metadata().get(NAME).unwrap_or(&self.id), &self.schema)
     }
 }
 
@@ -36,7 +38,8 @@ fn check(name: &str, schema: &Schema) -> Result<()> {
 /// What stands in for the columns of a row that could not be decoded.
 pub(crate) fn stand_in(name: &str, cause: &Error) -> SchemaRef {
     tracing::error!(name, %cause, "a row of the catalog cannot be read");
-    Arc::new(Schema::empty().with_metadata([(REASON.into(), cause.message.clone())].into()))
+    let metadata = [(REASON.into(), cause.message.clone()), (NAME.into(), name.into())];
+    Arc::new(Schema::empty().with_metadata(metadata.into()))
 }
 
 /// Encodes the columns of the relation `name`, if they can be decoded again.

@@ -108,24 +108,24 @@ pub struct Author {
 }
 
 impl Author {
-    /// Fails unless they may make `edits`, given the `users` that have committed by now.
+    /// Fails if their login no longer holds for `edits`, given the `users` that have committed by now.
+    /// The rights that an edit needs are checked as it is applied, for the actor that it follows.
     pub(crate) fn check(&self, users: &Users, edits: &[Edit]) -> Result<()> {
         let now = users.current(&self.identity)?;
         let known = self.verifier.as_ref().map(|it| fingerprint(Some(it)));
         let known = known.unwrap_or(self.identity.credential.verifier);
-        for edit in edits.iter().filter(|it| !it.is_premise()) {
-            let own = edit.password_change_of(&now.name).filter(|_| now.account.is_some());
-            if own.is_none_or(|it| it.admin.is_some()) {
-                now.require_admin("commit this change")?;
-            }
-            if own.is_some()
-                && users.named(&now.name).is_some_and(|it| it.credential().verifier != known)
-            {
-                let message =
-                    "permission denied: the password has changed since this session began";
-                return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-                    .with_hint("Connect again, with the new password."));
-            }
+        // Without an actor, an edit is applied with the cluster's own rights.
+        let mut unattributed = edits.iter().take_while(|it| !matches!(it, Edit::ActAs(_)));
+        if !unattributed.all(Edit::changes_nothing) {
+            now.require_admin("commit this change")?;
+        }
+        if now.account.is_some()
+            && edits.iter().any(|it| it.password_change_of(&now.name).is_some())
+            && users.named(&now.name).is_some_and(|it| it.credential().verifier != known)
+        {
+            let message = "permission denied: the password has changed since this session began";
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint("Connect again, with the new password."));
         }
         Ok(())
     }
@@ -153,6 +153,10 @@ impl User {
         }
     }
 
+    fn is_locked_out(&self) -> bool {
+        self.verifier.is_none() || !self.can_log_in
+    }
+
     /// The column `token_key`: the key, and then the count of lock-outs if there have been any.
     fn stored_key(&self) -> Vec<u8> {
         let count = (self.lock_outs > 0).then(|| self.lock_outs.to_le_bytes());
@@ -173,25 +177,9 @@ impl User {
 }
 
 impl Users {
-<<<<<<< main
-    pub(crate) const fn cache() -> Cached<Self> {
-        Cached::new(VERSION, Self::load)
-    }
-
-    pub(crate) fn load(db: &Transaction) -> Result<Self> {
-        let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
-||||||| base
-    pub(crate) const fn cache() -> Cached<Self> {
-        Cached::new(VERSION, Self::load)
-    }
-
-    fn load(db: &Transaction) -> Result<Self> {
-        let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
-=======
     pub(crate) fn load(db: &Transaction) -> Result<Self> {
         let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens, can_log_in
                    FROM users";
->>>>>>> growth
         let users = db.map(all, &[], |row| {
             let (id, name, verifier) = (row.get(0)?, row.get(1)?, row.get(2)?);
             let (admin, reads_all) = (row.get(3)?, row.get(4)?);
@@ -199,22 +187,17 @@ impl Users {
             let count = token_key.split_off(SECRET_BYTES.min(token_key.len()));
             let lock_outs = count.try_into().map_or(0, u64::from_le_bytes);
             let ended_tokens = row.get::<String>(6)?.split_whitespace().map(Into::into).collect();
-<<<<<<< main
-            Ok(User { id, name, verifier, lock_outs, admin, reads_all, token_key, ended_tokens })
-||||||| base
-            Ok(User { id, name, verifier, admin, reads_all, token_key, ended_tokens })
-=======
             Ok(User {
                 id,
                 name,
                 verifier,
+                lock_outs,
                 admin,
                 can_log_in: row.get(7)?,
                 reads_all,
                 token_key,
                 ended_tokens,
             })
->>>>>>> growth
         })?;
         let decoy_key = db.value("SELECT value FROM secrets WHERE name = 'decoy'", &[])?;
         let all = "SELECT user_id, name, value FROM user_settings";
@@ -256,7 +239,7 @@ impl Users {
     pub fn current(&self, earlier: &Identity) -> Result<Identity> {
         let Some(id) = earlier.account else { return Ok(earlier.clone()) };
         let fate = match self.named(&earlier.name).filter(|user| user.id == id) {
-            Some(it) if it.verifier.is_some() && it.lock_outs <= earlier.credential.lock_outs => {
+            Some(it) if !it.is_locked_out() && it.lock_outs <= earlier.credential.lock_outs => {
                 return Ok(Identity { admin: it.admin, ..earlier.clone() });
             }
             Some(_) => "locked out",
@@ -367,6 +350,7 @@ impl Users {
             user.end_all_tokens();
         }
         if *can_log_in == Some(false) {
+            user.lock_outs += 1;
             user.end_all_tokens();
         }
         user.can_log_in = can_log_in.unwrap_or(user.can_log_in);
@@ -385,9 +369,7 @@ impl Users {
 
     fn keep_an_administrator(&self, change: &UserChange) -> Result<()> {
         // The key is made with the first user.
-        if self.decoy_key.is_empty()
-            || self.all().any(|it| it.admin && it.can_log_in && it.verifier.is_some())
-        {
+        if self.decoy_key.is_empty() || self.all().any(|it| it.admin && !it.is_locked_out()) {
             return Ok(());
         }
         let (message, hint) = match change {
@@ -417,14 +399,8 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
         "INSERT INTO users VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
         new.map(|it| {
             let ended = Vec::from_iter(it.ended_tokens.iter().cloned()).join(" ");
-<<<<<<< main
-            values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.stored_key(), ended]
-||||||| base
-            values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.token_key, ended]
-=======
-            let User { id, name, verifier, admin, can_log_in, reads_all, token_key, .. } = it;
-            values![id, name, verifier, admin, reads_all, token_key, ended, can_log_in]
->>>>>>> growth
+            let User { id, name, verifier, admin, can_log_in, reads_all, .. } = it;
+            values![id, name, verifier, admin, reads_all, it.stored_key(), ended, can_log_in]
         }),
     )?;
     for (sql, from, without) in [
@@ -445,17 +421,11 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
     Ok(())
 }
 
-<<<<<<< main
 fn without_its_text<S: Serializer>(secret: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
     secret.as_ref().map(|_| "").serialize(to)
 }
 
-fn undefined(name: &str) -> Error {
-||||||| base
-fn undefined(name: &str) -> Error {
-=======
 pub(crate) fn undefined(name: &str) -> Error {
->>>>>>> growth
     Error::new(SqlState::UNDEFINED_OBJECT, format!("user \"{name}\" does not exist"))
 }
 

@@ -1,6 +1,6 @@
 //! The queries of views. Their names and owners are in the [directory](crate::Directory).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -8,21 +8,13 @@ use pivotwell_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::contents::{Contents, Edit, conflict};
-<<<<<<< main
+use crate::directory::store;
 use crate::statistics::decode_schema;
 use crate::unreadable::{encode_checked, stand_in};
-use crate::{Cached, Catalog, Row, Transaction, values};
-||||||| base
-use crate::statistics::{decode_schema, encode_schema};
-use crate::{Cached, Catalog, Transaction, values};
-=======
-use crate::directory::store;
-use crate::statistics::{decode_schema, encode_schema};
 use crate::{
-    Cached, Catalog, Directory, QualifiedName, RelationKind, Transaction, WrittenName, users,
+    Cached, Catalog, Directory, QualifiedName, RelationKind, Row, Transaction, WrittenName, users,
     values,
 };
->>>>>>> growth
 
 const VERSION: &str = "views";
 
@@ -43,72 +35,34 @@ pub struct View {
 /// when the view was made. One that is missing here is read with the columns that it has now.
 pub type Reads = BTreeMap<String, Vec<(String, String)>>;
 
-<<<<<<< main
-pub type Views = BTreeMap<String, Arc<View>>;
-||||||| base
-pub type Views = BTreeMap<String, View>;
-=======
 /// What each name in a query means.
 pub type FullNames = BTreeMap<WrittenName, QualifiedName>;
 
 /// By their ids.
-pub type Views = BTreeMap<String, View>;
->>>>>>> growth
+pub type Views = BTreeMap<String, Arc<View>>;
 
 pub(crate) const fn cache() -> Cached<Views> {
     Cached::new(VERSION, |db| {
-<<<<<<< main
-        let all = "SELECT name, owner, definition, query, schema, reads FROM views";
-        let views = db.map(all, &[], read_view)?;
-        Ok(views.into_iter().map(|view| (view.name.clone(), Arc::new(view))).collect())
+        let all = "SELECT name, definition, query, schema, reads FROM views";
+        let views = db.map(all, &[], |row| read_view(db, row))?;
+        Ok(views.into_iter().map(|view| (view.id.clone(), Arc::new(view))).collect())
     })
 }
 
-fn read_view(row: &Row) -> Result<View> {
-    let name: String = row.get(0)?;
+fn read_view(db: &Transaction, row: &Row) -> Result<View> {
+    let id: String = row.get(0)?;
     let decode = || -> Result<_> {
-        let reads = serde_json::from_str(&row.get::<String>(5)?).map_err(Error::internal)?;
-        Ok((decode_schema(&row.get::<Vec<u8>>(4)?)?, reads))
+        let reads = serde_json::from_str(&row.get::<String>(4)?).map_err(Error::internal)?;
+        Ok((decode_schema(&row.get::<Vec<u8>>(3)?)?, reads))
     };
-    let (schema, reads) = decode().unwrap_or_else(|cause| (stand_in(&name, &cause), Reads::new()));
-    Ok(View {
-        name,
-        owner: row.get(1)?,
-        definition: row.get(2)?,
-        query: row.get(3)?,
-        schema,
-        reads,
-||||||| base
-        let views = db.map(
-            "SELECT name, owner, definition, query, schema, reads FROM views",
-            &[],
-            |row| {
-                let (name, owner, definition) = (row.get(0)?, row.get(1)?, row.get(2)?);
-                Ok(View {
-                    name,
-                    owner,
-                    definition,
-                    query: row.get(3)?,
-                    schema: decode_schema(&row.get::<Vec<u8>>(4)?)?,
-                    reads: serde_json::from_str(&row.get::<String>(5)?).map_err(Error::internal)?,
-                })
-            },
-        )?;
-        Ok(views.into_iter().map(|view| (view.name.clone(), view)).collect())
-=======
-        let views =
-            db.map("SELECT name, definition, query, schema, reads FROM views", &[], |row| {
-                Ok(View {
-                    id: row.get(0)?,
-                    definition: row.get(1)?,
-                    query: row.get(2)?,
-                    schema: decode_schema(&row.get::<Vec<u8>>(3)?)?,
-                    reads: serde_json::from_str(&row.get::<String>(4)?).map_err(Error::internal)?,
-                })
-            })?;
-        Ok(views.into_iter().map(|view| (view.id.clone(), view)).collect())
->>>>>>> growth
-    })
+    let (schema, reads) = match decode() {
+        Ok(decoded) => decoded,
+        Err(cause) => {
+            let name = store::load(db)?.name_of_view(&id).unwrap_or_else(|| id.clone());
+            (stand_in(&name, &cause), Reads::new())
+        }
+    };
+    Ok(View { id, definition: row.get(1)?, query: row.get(2)?, schema, reads })
 }
 
 impl View {
@@ -126,6 +80,19 @@ impl Directory {
         })
     }
 
+    /// The [`View::id`] of the view with this full name.
+    pub(crate) fn view_body(&self, name: &str) -> Option<&String> {
+        match &self.relation(&QualifiedName::from_text(name)).ok()?.kind {
+            RelationKind::View(links) => Some(&links.body),
+            _ => None,
+        }
+    }
+
+    fn name_of_view(&self, id: &str) -> Option<String> {
+        let is_it = |kind: &_| matches!(kind, RelationKind::View(links) if links.body == id);
+        self.relations().find(|it| is_it(&it.kind)).map(|it| self.name_of(it).to_string())
+    }
+
     /// The two are loaded apart, so a commit can come between them.
     pub fn has_queries_in(&self, views: &Views) -> bool {
         self.view_bodies().all(|id| views.contains_key(id))
@@ -138,23 +105,6 @@ impl Catalog {
             .map_or_else(|| self.0.views.get(self.database()), Ok)
     }
 
-<<<<<<< main
-    /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
-    /// told to `replace`.
-    pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
-        encode_checked(&view.name, &view.schema)?;
-        let own = view.name.clone();
-        // The premise lives until the commit. If it held all contents, each edit would copy them.
-        let seen = self.contents().map(|all| {
-            Vec::from_iter(view.reads.keys().map(|name| (name.clone(), Relation::of(name, &all))))
-        })?;
-||||||| base
-    /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
-    /// told to `replace`.
-    pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
-        let seen = self.contents()?;
-        let read: Vec<_> = view.reads.keys().cloned().collect();
-=======
     /// Fails if the name is a table's, or a view's that it is not told to `replace`.
     pub fn create_view(
         &self,
@@ -163,25 +113,21 @@ impl Catalog {
         full_names: FullNames,
         replace: bool,
     ) -> Result<()> {
-        let seen = self.contents()?;
-        let read: Vec<_> = view.reads.keys().cloned().collect();
->>>>>>> growth
+        let name = name.to_string();
+        encode_checked(&name, &view.schema)?;
+        // The premise lives until the commit. If it held all contents, each edit would copy them.
+        let seen = self.contents().map(|all| {
+            Vec::from_iter(view.reads.keys().map(|name| (name.clone(), Relation::of(name, &all))))
+        })?;
         let are_as_seen = move |now: &Contents| {
             let changed = seen.iter().find(|(name, then)| {
                 !then.as_ref().zip(Relation::of(name, now)).is_some_and(|(a, b)| a.reads_like(&b))
-                    || leads_to(name, &own, &now.views)
             });
             changed.map_or(Ok(()), |(name, _)| Err(conflict(name)))
         };
         self.edit([
             Edit::Require(Box::new(are_as_seen)),
-<<<<<<< main
-            Edit::CreateView { view: Arc::new(view.clone()), replace },
-||||||| base
-            Edit::CreateView { view: view.clone(), replace },
-=======
-            Edit::CreateView { name, view, full_names, replace },
->>>>>>> growth
+            Edit::CreateView { name, view: Arc::new(view), full_names, replace },
         ])
     }
 
@@ -209,24 +155,12 @@ impl Catalog {
     }
 
     /// Drops all of the views or none. A missing one is an error, unless `if_exists`.
-<<<<<<< main
-    pub fn drop_views(&self, names: &[String], if_exists: bool) -> Result<()> {
-        let names = BTreeSet::from_iter(names).into_iter();
-        self.edit(names.map(|name| Edit::DropView { name: name.clone(), if_exists }))
-||||||| base
-    pub fn drop_views(&self, names: &[String], if_exists: bool) -> Result<()> {
-        self.refresh()?;
-        let (names, views) = (BTreeSet::from_iter(names).into_iter(), self.views()?);
-        let names = names.filter(|name| !if_exists || views.contains_key(*name));
-        self.edit(names.map(|name| Edit::DropView { name: name.clone(), if_exists }))
-=======
     pub fn drop_views(&self, names: &[QualifiedName], if_exists: bool) -> Result<()> {
-        self.edit(names.iter().map(|name| Edit::DropView { name: name.clone(), if_exists }))
->>>>>>> growth
+        let names = BTreeSet::from_iter(names).into_iter();
+        self.edit(names.map(|name| Edit::DropView { name: name.to_string(), if_exists }))
     }
 }
 
-<<<<<<< main
 /// A table or a view, as far as a view that reads it depends on it.
 struct Relation {
     table: Option<i64>,
@@ -237,7 +171,7 @@ impl Relation {
     fn of(name: &str, all: &Contents) -> Option<Self> {
         let table = all.tables.get(name);
         let schema = table.map(|it| &it.definition.schema);
-        let schema = schema.or(all.views.get(name).map(|view| &view.schema))?.clone();
+        let schema = schema.or(all.view(name).map(|view| &view.schema))?.clone();
         Some(Self { table: table.map(|it| it.id), schema })
     }
 
@@ -249,74 +183,17 @@ impl Relation {
     }
 }
 
-/// Whether reading `start` would read `goal`. Views that are replaced at once could close a circle.
-fn leads_to(start: &String, goal: &String, views: &Views) -> bool {
-    let (mut unread, mut reached) = (vec![start], BTreeSet::from([start]));
-    while let Some(name) = unread.pop() {
-        let below = views.get(name).into_iter().flat_map(|view| view.reads.keys());
-        unread.extend(below.filter(|name| reached.insert(*name)));
-    }
-    reached.contains(goal)
-||||||| base
-/// Whether `name` is still the same table, or a relation with the same columns.
-fn reads_alike(name: &str, then: &Contents, now: &Contents) -> bool {
-    let id = |all: &Contents| all.tables.get(name).map(|table| table.id);
-    let columns = |all: &Contents| {
-        let of_table = all.tables.get(name).map(|table| &table.definition.schema);
-        let fields = of_table.or(all.views.get(name).map(|view| &view.schema))?.fields().iter();
-        Some(fields.map(|it| (it.name().clone(), it.data_type().clone())).collect::<Vec<_>>())
-    };
-    id(now).is_some_and(|it| Some(it) == id(then))
-        || columns(now).is_some_and(|it| Some(it) == columns(then))
-=======
-/// Whether `name` is still the same table, or a relation with the same columns.
-fn reads_alike(name: &str, then: &Contents, now: &Contents) -> bool {
-    let id = |all: &Contents| all.tables.get(name).map(|table| table.id);
-    let columns = |all: &Contents| {
-        let of_table = all.tables.get(name).map(|table| &table.definition.schema);
-        let fields = of_table.or(all.view(name).map(|view| &view.schema))?.fields().iter();
-        Some(fields.map(|it| (it.name().clone(), it.data_type().clone())).collect::<Vec<_>>())
-    };
-    id(now).is_some_and(|it| Some(it) == id(then))
-        || columns(now).is_some_and(|it| Some(it) == columns(then))
->>>>>>> growth
-}
-
 /// Turns the rows of the views `before` into those of the views `after`.
 pub(crate) fn save(db: &Transaction, before: &Arc<Views>, after: &Arc<Views>) -> Result<()> {
     if Arc::ptr_eq(before, after) {
         return Ok(());
     }
-<<<<<<< main
-    let gone = before.values().filter(|view| after.get(&view.name) != Some(view));
-    db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.name]))?;
-    for view in after.values().filter(|view| before.get(&view.name) != Some(view)) {
-        let View { name, owner, definition, query, schema, reads } = &**view;
-        let row = values![
-            name,
-            owner,
-            definition,
-            query,
-            encode_checked(name, schema)?,
-            encode_reads(reads)?
-        ];
-        db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5, $6)", &row)?;
-||||||| base
-    let gone = before.values().filter(|view| after.get(&view.name) != Some(view));
-    db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.name]))?;
-    for view in after.values().filter(|view| before.get(&view.name) != Some(view)) {
-        let View { name, owner, definition, query, schema, reads } = view;
-        let row =
-            values![name, owner, definition, query, encode_schema(schema)?, encode_reads(reads)?];
-        db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5, $6)", &row)?;
-=======
     let gone = before.values().filter(|view| !after.contains_key(&view.id));
     db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.id]))?;
     for view in after.values().filter(|view| !before.contains_key(&view.id)) {
-        let View { id, definition, query, schema, reads } = view;
-        let row = values![id, definition, query, encode_schema(schema)?, encode_reads(reads)?];
+        let View { id, definition, query, schema, reads } = &**view;
+        let row = values![id, definition, query, encode_checked(id, schema)?, encode_reads(reads)?];
         db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5)", &row)?;
->>>>>>> growth
     }
     db.advance(VERSION, 1).map(drop)
 }

@@ -19,16 +19,8 @@ use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-<<<<<<< main
-    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Transaction,
-    Value, address, patiently, unavailable, waking_time,
-||||||| base
-    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Transaction,
-    Value, address, patiently, unavailable,
-=======
     Access, Backend, Connection, Durability, PAGE_ROWS, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES,
-    TakePage, Transaction, Value, address, patiently, unavailable,
->>>>>>> growth
+    TakePage, Transaction, Value, address, patiently, unavailable, waking_time,
 };
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);

@@ -15,11 +15,13 @@ use super::{
     Reference, RelationEntry, RelationId, RelationKind, RoleId, SchemaEntry, SchemaId, ViewLinks,
     is_temporary,
 };
-use crate::{FullNames, UserChange};
+use crate::{FullNames, UserChange, check_name_length};
 
 /// Every coordinator holds the whole directory, so these bound what one user can add to it.
 const MOST_RELATIONS_OF_A_USER: usize = 10_000;
 const MOST_SCHEMAS_OF_A_USER: usize = 1000;
+/// Of a schema's name, and of any that is no administrator's. A table's full name has its schema's, and
+/// must fit an index of the database even if all of it is quotes, which are doubled.
 const LONGEST_NAME_BYTES: usize = 255;
 const LONGEST_COMMENT_BYTES: usize = 16 << 10;
 
@@ -112,6 +114,17 @@ impl DirectoryChange {
     /// Whether it gives any relation another full name.
     pub(crate) fn renames(&self) -> bool {
         matches!(self, Self::RenameSchema { .. } | Self::MoveRelation { .. })
+    }
+
+    /// Whether it takes away whatever has this full name.
+    pub(crate) fn vacates(&self, full_name: &str) -> bool {
+        let full = || QualifiedName::from_text(full_name);
+        match self {
+            Self::RenameSchema { name, .. } => *name == full().schema,
+            Self::MoveRelation { name, .. } => *name == full(),
+            Self::DropDependents { views, .. } => views.contains(&full()),
+            _ => false,
+        }
     }
 
     /// The relations that its author has looked up. It must not be applied to others of their names.
@@ -364,7 +377,7 @@ impl Directory {
                 self.authorize(who, old, Need::Ownership)
             }
             Ok(old) => Err(taken(name, old)),
-            Err(_) if who.is_admin => Ok(()),
+            Err(_) if who.is_admin => check_name_length(&name.name),
             Err(_) => {
                 let own = self.relations.values().filter(|it| it.owner == who.role);
                 check_count(
@@ -417,8 +430,14 @@ impl Directory {
             .collect();
         let links = ViewLinks { full_names, references, ..ViewLinks::new(body) };
         let id = self.create_relation(who, name, RelationKind::View(links), replace)?;
+        self.check_no_circle(id)
+    }
+
+    /// For a relation that has a new query, or that views have been bound to.
+    fn check_no_circle(&self, id: RelationId) -> Result<()> {
         let above = Vec::from_iter(self.dependents(&[id]).iter().map(|it| it.id).chain([id]));
         if self.relation_by_id(id).references().any(|it| above.contains(&it)) {
+            let name = self.name_of(self.relation_by_id(id));
             let message = format!("view \"{name}\" is defined in terms of itself");
             return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
@@ -518,7 +537,11 @@ impl Directory {
     ) -> Result<()> {
         let moved = self.own(who, name)?.id;
         self.authorize_creation(who, &to.schema)?;
-        check_name(&to.name)?;
+        match who.is_admin && !to.name.is_empty() {
+            _ if name.name == to.name => {}
+            true => check_name_length(&to.name)?,
+            false => check_name(&to.name)?,
+        }
         if name.schema != to.schema && (is_temporary(&name.schema) || is_temporary(&to.schema)) {
             return Err(Error::unsupported("moving a relation into or out of a temporary schema"));
         }
@@ -533,7 +556,7 @@ impl Directory {
             self.add_relation(RelationEntry { schema, name, ..entry });
         }
         self.bind_waiting_views(who, moved);
-        Ok(())
+        self.check_no_circle(moved)
     }
 
     fn set_relation_owner(
@@ -681,9 +704,12 @@ fn taken(name: &QualifiedName, by: &RelationEntry) -> Error {
 }
 
 fn check_name(name: &str) -> Result<()> {
-    let message = || format!("a name has from 1 to {LONGEST_NAME_BYTES} bytes");
-    let fits = (1..=LONGEST_NAME_BYTES).contains(&name.len());
-    fits.then_some(()).ok_or_else(|| Error::new(SqlState::INVALID_NAME, message()))
+    let state = match name.len() {
+        0 => SqlState::INVALID_NAME,
+        1..=LONGEST_NAME_BYTES => return Ok(()),
+        _ => SqlState::NAME_TOO_LONG,
+    };
+    Err(Error::new(state, format!("a name has from 1 to {LONGEST_NAME_BYTES} bytes")))
 }
 
 fn check_count(who: &Principal, owned: usize, most: usize, what: &str) -> Result<()> {

@@ -70,8 +70,7 @@ impl Principal {
 
     /// `deed` completes "only an administrator may".
     pub fn require_admin(&self, deed: &str) -> Result<()> {
-        Identity { name: self.name.clone(), admin: self.is_admin, account: None }
-            .require_admin(deed)
+        Identity { admin: self.is_admin, ..Identity::trusted(&self.name) }.require_admin(deed)
     }
 
     pub fn has(&self, acl: &Acl, privilege: Privilege) -> bool {
@@ -99,7 +98,7 @@ impl Principal {
 impl Directory {
     /// Fails if the user has been dropped, or may no longer act as the role that they have set.
     pub fn principal(&self, actor: &Actor) -> Result<Principal> {
-        let Identity { name, admin, account } = self.users.current(&actor.identity)?;
+        let Identity { name, admin, account, .. } = self.users.current(&actor.identity)?;
         let mut principal = match account {
             Some(id) => self.principal_of(RoleId(id)),
             None if admin => Principal { name, ..self.principal_of(RoleId::CLUSTER) },

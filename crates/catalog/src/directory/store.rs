@@ -111,7 +111,7 @@ pub(crate) fn convert(db: &Transaction) -> Result<()> {
     let pairs = |sql| db.map(sql, &[], |row| Ok((row.get::<String>(0)?, row.get::<i64>(1)?)));
     let tables = pairs("SELECT name, id FROM tables ORDER BY length(name) DESC")?;
     let views = db.map("SELECT name, reads FROM views", &[], |row| {
-        Ok((row.get::<String>(0)?, decode::<Reads>(&row.get::<String>(1)?)?))
+        Ok((row.get::<String>(0)?, decode::<Reads>(&row.get::<String>(1)?).ok()))
     })?;
     let mut kinds =
         BTreeMap::from_iter(tables.iter().map(|(name, id)| (name, RelationKind::Table(*id))));
@@ -137,7 +137,8 @@ pub(crate) fn convert(db: &Transaction) -> Result<()> {
         "UPDATE tables SET name = $1 WHERE id = $2",
         quoted.map(|(name, id)| values![full(name).to_string(), id]),
     )?;
-    for (name, reads) in views {
+    // A view whose record is damaged stays unreadable.
+    for (name, reads) in views.into_iter().filter_map(|(name, reads)| Some((name, reads?))) {
         directory.bind_by_name(
             directory.relation(&full(&name))?.id,
             &Vec::from_iter(reads.keys().map(full)),

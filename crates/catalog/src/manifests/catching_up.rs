@@ -51,7 +51,10 @@ impl ManifestStore {
             let table = row.get(0)?;
             let known = new.tables.get(&table).map(|it| Manifest::clone(it)).unwrap_or_default();
             let since = known.changed;
-            let layout = Layout::decode(row.get(4)?, &row.get::<bytes::Bytes>(5)?)?;
+            // Its table is unreadable too then, and its files are still looked after.
+            let copies = row.get(4)?;
+            let layout = Layout::decode(copies, &row.get::<bytes::Bytes>(5)?)
+                .unwrap_or_else(|_| Layout { copies, ..Layout::default() });
             let files = read_changed_files(db, table, layout.copies, since)?;
             let (changed, dropped) = (row.get(2)?, row.get(3)?);
             let (name, appended) = (row.get(6)?, row.get(7)?);

@@ -6,33 +6,20 @@ use itertools::Itertools;
 use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState};
 use pivotwell_snapshot::{RowSet, TableSnapshot, WrittenFile};
 
-<<<<<<< main
-use super::{Description, Layout, REVISION, encode};
-use crate::contents::{Edit, Meaning, Written};
-||||||| base
-use super::{Description, Layout, REVISION, encode};
-use crate::contents::{Edit, Written};
-=======
 use super::records::{NewFile, encode, rehomed};
 use super::row_numbers::pass_on_numbers;
 use super::{DeletionLogs, Layout, ManifestStore, REVISION};
-use crate::contents::{Edit, Written};
->>>>>>> growth
+use crate::contents::{Edit, Meaning, Written};
 use crate::database::repeated;
-<<<<<<< main
-use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, Views, values};
-||||||| base
-use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, values};
-=======
 use crate::{
-    Catalog, Durability, Privilege, Statistics, Table, TableDefinition, Transaction, values,
+    Catalog, Directory, Durability, Privilege, Statistics, Table, TableDefinition, Transaction,
+    values,
 };
 
 /// In one transaction, for which commits wait.
 const RELISTINGS_AT_ONCE: usize = 256;
 /// In one round trip. It bounds the memory of a large commit.
 const FILES_AT_ONCE: usize = 4096;
->>>>>>> growth
 
 /// What a write does with its files.
 #[derive(Clone)]
@@ -99,7 +86,7 @@ impl Change {
 #[derive(Default)]
 pub struct AsOf {
     pub revision: u64,
-    pub views: Arc<Views>,
+    pub directory: Arc<Directory>,
 }
 
 impl Catalog {
@@ -115,20 +102,16 @@ impl Catalog {
         let revision = as_of.revision;
         let mut edits =
             Vec::from_iter(read.into_iter().map(|table| Edit::Read { table, revision }));
-<<<<<<< main
         edits.extend(views.into_iter().map(|name| {
-            let meaning = as_of.views.get(&name).cloned().map_or(Meaning::Nothing, Meaning::View);
+            let meaning = Meaning::of_view(&name, &as_of.directory);
             Edit::ReadView(name, meaning)
         }));
-||||||| base
-=======
         let keys_checked = |table: &Arc<Table>| {
             let has_keys = self.layout(table)?.is_some_and(|it| !it.constraints.keys.is_empty());
             let premise = Edit::KeysChecked { table: table.clone(), revision };
             Result::<_>::Ok((has_keys && !files.is_empty()).then_some(premise))
         };
         let mut privileges = vec![Privilege::Insert];
->>>>>>> growth
         let table = match change {
             Change::Create { definition, layout, replace, keeps_copies } => {
                 let (name, copies) = (definition.name.clone(), layout.copies);

@@ -7,27 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-<<<<<<< main
-use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId, WrittenFile};
-use pivotwell_replication::ReplicaSet;
-||||||| base
-use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId, WrittenFile};
-=======
-use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId};
-use pivotwell_replication::has_leapt;
+use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId};
+use pivotwell_replication::{ReplicaSet, has_leapt};
 use pivotwell_snapshot::WrittenFile;
->>>>>>> growth
 
-<<<<<<< main
-use super::kept::release;
-use super::{Manifests, REVISION};
-use crate::{Catalog, Transaction, values};
-||||||| base
-use super::REVISION;
-use super::kept::release;
-use crate::{Catalog, Transaction, values};
-=======
-use super::{ManifestStore, REVISION};
+use super::{ManifestStore, Manifests, REVISION};
 use crate::{Cached, Catalog, Transaction, values};
 
 /// The counter that has the revision at which a row of `disks` last changed.
@@ -44,7 +28,6 @@ pub struct KnownDisk {
     /// The revision at which something last happened to it. It is 0 after an upgrade.
     changed: u64,
 }
->>>>>>> growth
 
 /// A new disk of a retired worker is retired too.
 const ADD_DISK: &str = "INSERT INTO disks
@@ -66,55 +49,6 @@ pub fn disks_changed() -> Error {
         .with_hint("Nothing has changed. Run the statement again.")
 }
 
-<<<<<<< main
-/// For the transaction that commits `files`, before it adds them. It takes them over from the
-/// `writes`' own manifests. A write that is in no table keeps its manifest, since a query may read it.
-pub(crate) fn check<'a>(
-    db: &Transaction,
-    writes: &[Checked],
-    files: impl Iterator<Item = &'a WrittenFile>,
-) -> Result<()> {
-    if writes.is_empty() {
-        return Ok(());
-    }
-    let sql = "SELECT id, changed FROM disks WHERE retiring = 0";
-    let changed = db.map(sql, &[], |row| Ok((DiskId(row.get::<i64>(0)? as u64), row.get(1)?)))?;
-    let changed: BTreeMap<_, u64> = changed.into_iter().collect();
-    let checked: BTreeMap<_, _> = writes.iter().map(|it| (it.write, it.revision)).collect();
-    let mut committed = BTreeSet::new();
-    for stored in files.filter_map(|written| written.file.stored.as_ref()) {
-        committed.insert(stored.id.write);
-        let since = checked.get(&stored.id.write);
-        let is_steady = |disk| changed.get(disk).is_some_and(|at| Some(at) <= since);
-        if !stored.holders.iter().all(|holder| is_steady(&holder.disk)) {
-            return Err(disks_changed());
-        }
-    }
-    release(db, committed)
-||||||| base
-/// For the transaction that commits `files`, before it adds them. It takes them over from the
-/// `writes`' own manifests.
-pub(crate) fn check<'a>(
-    db: &Transaction,
-    writes: &[Checked],
-    files: impl Iterator<Item = &'a WrittenFile>,
-) -> Result<()> {
-    if writes.is_empty() {
-        return Ok(());
-    }
-    let sql = "SELECT id, changed FROM disks WHERE retiring = 0";
-    let changed = db.map(sql, &[], |row| Ok((DiskId(row.get::<i64>(0)? as u64), row.get(1)?)))?;
-    let changed: BTreeMap<_, u64> = changed.into_iter().collect();
-    let checked: BTreeMap<_, _> = writes.iter().map(|it| (it.write, it.revision)).collect();
-    for stored in files.filter_map(|written| written.file.stored.as_ref()) {
-        let since = checked.get(&stored.id.write);
-        let is_steady = |disk| changed.get(disk).is_some_and(|at| Some(at) <= since);
-        if !stored.holders.iter().all(|holder| is_steady(&holder.disk)) {
-            return Err(disks_changed());
-        }
-    }
-    release(db, writes.iter().map(|it| it.write))
-=======
 pub(super) const fn cache() -> Cached<KnownDisks> {
     Cached::new(DISKS_CHANGED, load)
 }
@@ -134,7 +68,6 @@ fn load(db: &Transaction) -> Result<KnownDisks> {
 pub(crate) fn note_disks_changed(db: &Transaction) -> Result<()> {
     let behind = db.counter(REVISION)?.saturating_sub(db.counter(DISKS_CHANGED)?);
     db.advance(DISKS_CHANGED, behind).map(drop)
->>>>>>> growth
 }
 
 /// Lists these disks, as changed at `revision`.
@@ -146,7 +79,6 @@ pub(crate) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u6
     note_disks_changed(db)
 }
 
-<<<<<<< main
 /// A retirement stays with both the disk and the name.
 fn note_holders(db: &Transaction, seen: &[Arc<Holder>], revision: u64) -> Result<()> {
     let retired = "SELECT DISTINCT name FROM disks WHERE retiring <> 0";
@@ -162,7 +94,7 @@ fn note_holders(db: &Transaction, seen: &[Arc<Holder>], revision: u64) -> Result
     for worker in before.difference(&retired()?) {
         mark_retiring(db, worker, true, revision)?;
     }
-    Ok(())
+    note_disks_changed(db)
 }
 
 /// A replica's disk keeps its former name for as long as the set has that name, and no commit longer.
@@ -190,7 +122,8 @@ fn forget(db: &Transaction, disks: &[DiskId], revision: u64) -> Result<()> {
         WHERE name NOT IN (SELECT name FROM former_workers ORDER BY forgotten DESC LIMIT $1)";
     db.execute(sql, &values![MOST_FORMER_WORKERS])?;
     let disks = disks.iter().map(|disk| values![disk.0 as i64]);
-    db.execute_each("DELETE FROM disks WHERE id = $1", disks).map(drop)
+    db.execute_each("DELETE FROM disks WHERE id = $1", disks)?;
+    note_disks_changed(db)
 }
 
 /// Of every disk that the worker has had. If none is listed, a stand-in keeps the mark.
@@ -202,7 +135,7 @@ fn mark_retiring(db: &Transaction, worker: &str, retiring: bool, revision: u64) 
         note_present(db, &[Holder { disk, name, ..Holder::default() }.into()], revision)?;
         mark()?;
     }
-    Ok(())
+    note_disks_changed(db)
 }
 
 impl Manifests {
@@ -221,10 +154,6 @@ impl Manifests {
     }
 }
 
-impl Catalog {
-||||||| base
-impl Catalog {
-=======
 impl ManifestStore {
     /// For the transaction that commits `files`, before it adds them.
     pub(crate) fn check_disks<'a>(
@@ -248,37 +177,11 @@ impl ManifestStore {
         Ok(())
     }
 
->>>>>>> growth
     /// Records who has these disks now, and forgets the `gone` ones.
     pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
         self.revise(|db, revision| {
-<<<<<<< main
             note_holders(db, seen, revision).and_then(|()| forget(db, gone, revision))
-||||||| base
-            db.execute_each(
-                "INSERT INTO disks VALUES ($1, $2, $3, 0, $4)
-                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
-                seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
-            )?;
-            let gone = gone.iter().map(|disk| values![disk.0 as i64]);
-            db.execute_each("DELETE FROM disks WHERE id = $1", gone).map(drop)
-=======
-            db.execute_each(
-                "INSERT INTO disks VALUES ($1, $2, $3, 0, $4)
-                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
-                seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
-            )?;
-            let gone = gone.iter().map(|disk| values![disk.0 as i64]);
-            db.execute_each("DELETE FROM disks WHERE id = $1", gone)?;
-            note_disks_changed(db)
->>>>>>> growth
         })
-    }
-
-    /// Whether the worker has had a disk that is now forgotten.
-    pub fn is_former_worker(&self, name: &str) -> Result<bool> {
-        let sql = "SELECT count(*) FROM former_workers WHERE name = $1";
-        self.database().read(|db| Ok(db.value::<u64>(sql, &values![name])? > Some(0)))
     }
 
     /// Voids what writes have seen so far of these disks, and of any that their workers had before.
@@ -292,28 +195,18 @@ impl ManifestStore {
     }
 }
 
-<<<<<<< main
-    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<()> {
-||||||| base
-    /// Of every disk that the worker has had. Says whether there is any.
-    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
-=======
 impl Catalog {
-    /// Of every disk that the worker has had. Says whether there is any.
-    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
->>>>>>> growth
+    /// Whether the worker has had a disk that is now forgotten.
+    pub fn is_former_worker(&self, name: &str) -> Result<bool> {
+        let sql = "SELECT count(*) FROM former_workers WHERE name = $1";
+        self.database().read(|db| Ok(db.value::<u64>(sql, &values![name])? > Some(0)))
+    }
+
+    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<()> {
         self.commit_change(|db| {
-<<<<<<< main
-            self.0.users.within(db)?.current(by)?.require_admin("retire or resume a worker")?;
+            let directory = self.0.directory.within(db)?;
+            directory.users.current(by)?.require_admin("retire or resume a worker")?;
             mark_retiring(db, worker, retiring, db.advance(REVISION, 1)?)
-||||||| base
-            let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
-            Ok(db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])? > 0)
-=======
-            let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
-            let changed = db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])?;
-            note_disks_changed(db).map(|()| changed > 0)
->>>>>>> growth
         })
     }
 }

@@ -5,16 +5,8 @@ use std::collections::BTreeSet;
 use pivotwell_protocol::{CommitId, EpochId, Error, Result};
 use pivotwell_replication::{Activity, Epoch, Epochs};
 
-<<<<<<< main
-use super::{REVISION, decode, encode};
-||||||| base
-use super::disks::note_present;
-use super::{REVISION, decode, encode};
-=======
 use super::REVISION;
-use super::disks::note_present;
 use super::records::{decode, encode};
->>>>>>> growth
 use crate::database::{SYNCS, repeated, unproven};
 use crate::replica_records::begin_lineage;
 use crate::{Catalog, Durability, Transaction, late_commits, values};

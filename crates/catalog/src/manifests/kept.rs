@@ -4,32 +4,17 @@
 //! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
 //! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
 
-<<<<<<< main
 use std::collections::BTreeSet;
-
-use pivotwell_protocol::{Error, Result, SqlState, TableTarget, WriteId, WrittenFile};
-||||||| base
-use pivotwell_protocol::{Result, TableTarget, WriteId, WrittenFile};
-=======
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use pivotwell_protocol::{FileId, Result, TableTarget, WriteId};
+use pivotwell_protocol::{Error, FileId, Result, SqlState, TableTarget, WriteId};
 use pivotwell_snapshot::WrittenFile;
->>>>>>> growth
 
 use super::changes::add;
-<<<<<<< main
-use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
-use crate::{Catalog, Transaction, late_commits, values};
-||||||| base
-use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
-use crate::{Catalog, Transaction, values};
-=======
 use super::records::{NewFile, decode, encode};
 use super::{Layout, Manifest, ManifestStore, Manifests, REVISION};
-use crate::{Transaction, values};
->>>>>>> growth
+use crate::{Transaction, late_commits, values};
 
 /// Of each table. Whoever has missed more reads all of the table's files again.
 const PURGES_KEPT: u64 = if cfg!(test) { 4 } else { 1024 };
@@ -37,6 +22,12 @@ const PURGES_KEPT: u64 = if cfg!(test) { 4 } else { 1024 };
 const BACKUPS_KEPT: u64 = 2;
 
 impl Manifests {
+    /// How many workers have a disk that is meant to hold copies, whether or not they answer.
+    pub fn staying_workers(&self) -> usize {
+        let staying = self.disks.values().filter(|it| !it.retiring && !it.is_given_up);
+        BTreeSet::from_iter(staying.map(|it| &it.holder.name)).len()
+    }
+
     /// The files of `manifest` that were out of their table by `revision`, and are in no kept backup.
     pub fn spent_files(&self, manifest: &Manifest, revision: u64) -> impl Iterator<Item = FileId> {
         let replaced = manifest.replaced.iter().take_while(move |(at, _)| *at <= revision);
@@ -49,29 +40,6 @@ impl Manifests {
     }
 }
 
-<<<<<<< main
-    /// How many workers have a disk that is meant to hold copies, whether or not they answer.
-    pub fn staying_workers(&self) -> usize {
-        let staying = self.disks.values().filter(|it| !it.retiring && !it.is_given_up);
-        BTreeSet::from_iter(staying.map(|it| &it.holder.name)).len()
-    }
-
-    /// Whether `entry` of `manifest` was out of its table by `revision`, and is in no kept backup.
-    pub fn is_spent(&self, manifest: &Manifest, entry: &Entry, revision: u64) -> bool {
-        entry.replaced.or(manifest.dropped).is_some_and(|left| {
-            left <= revision
-                && !self.backups.iter().any(|it| *it.start() < left && entry.added <= *it.end())
-        })
-    }
-||||||| base
-    /// Whether `entry` of `manifest` was out of its table by `revision`, and is in no kept backup.
-    pub fn is_spent(&self, manifest: &Manifest, entry: &Entry, revision: u64) -> bool {
-        entry.replaced.or(manifest.dropped).is_some_and(|left| {
-            left <= revision
-                && !self.backups.iter().any(|it| *it.start() < left && entry.added <= *it.end())
-        })
-    }
-=======
 /// Of the files that `left` their table at a revision, the backups name those that were added by this one.
 pub(super) fn backed_up_until(backups: &[RangeInclusive<u64>], left: u64) -> Option<u64> {
     backups.iter().filter(|it| *it.start() < left).map(|it| *it.end()).max()
@@ -81,18 +49,6 @@ pub(super) fn backed_up_until(backups: &[RangeInclusive<u64>], left: u64) -> Opt
 pub(crate) fn purged_since(db: &Transaction, table: i64, revision: u64) -> Result<Vec<FileId>> {
     let sql = "SELECT files FROM purges WHERE table_id = $1 AND revision > $2";
     Ok(db.map(sql, &values![table, revision], |row| decode::<Vec<FileId>>(row, 0))?.concat())
->>>>>>> growth
-}
-
-impl Manifest {
-    /// How many copies `entry` should have. A file that is only kept does with one on each of the
-    /// `staying_workers`, since no statement can lower its count.
-    pub fn copies_of(&self, entry: &Entry, staying_workers: usize) -> usize {
-        match entry.replaced.or(self.dropped) {
-            Some(_) => self.layout.copies.min(staying_workers.max(1)),
-            None => self.layout.copies,
-        }
-    }
 }
 
 /// Whether the manifest with this id is a write's, and not a table's.

@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 /// needs a new variant here, and a migration.
 #[derive(Serialize, Deserialize)]
 enum VersionedLayout {
-    V1 { rules: Vec<ColumnRule>, constraints: Constraints, fields: Fields },
-    V2 { rules: Vec<ColumnRule>, constraints: Constraints, fields: Fields, clustering: Clustering },
+    V1 { rules: Vec<ColumnRule>, constraints: Constraints, fields: Fields, clustering: Clustering },
 }
 
 /// What `CREATE TABLE` fixes, beyond the schema.
@@ -59,6 +58,8 @@ pub struct Constraints {
     pub conversions: Box<Conversions>,
     /// The position of the primary key among the `keys`.
     pub primary: Option<u32>,
+    /// What `CONSTRAINT` calls each of the `keys`. An older table has none.
+    pub key_names: Vec<Option<String>>,
 }
 
 /// How the values that are given become those that are stored.
@@ -95,18 +96,13 @@ impl Layout {
     /// All but its `copies`.
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
         let Self { rules, constraints, fields, clustering, .. } = self.clone();
-        super::records::encode(&VersionedLayout::V2 { rules, constraints, fields, clustering })
+        super::records::encode(&VersionedLayout::V1 { rules, constraints, fields, clustering })
     }
 
     pub(crate) fn decode(copies: usize, encoded: &[u8]) -> Result<Self> {
-        Ok(match postcard::from_bytes(encoded).map_err(Error::internal)? {
-            VersionedLayout::V1 { rules, constraints, fields } => {
-                Self { copies, rules, constraints, fields, ..Self::default() }
-            }
-            VersionedLayout::V2 { rules, constraints, fields, clustering } => {
-                Self { copies, rules, constraints, fields, clustering }
-            }
-        })
+        let VersionedLayout::V1 { rules, constraints, fields, clustering } =
+            postcard::from_bytes(encoded).map_err(Error::internal)?;
+        Ok(Self { copies, rules, constraints, fields, clustering })
     }
 
     pub(crate) fn cluster_by(&mut self, columns: &[usize]) -> Result<()> {

@@ -5,19 +5,11 @@ mod deleting;
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
-<<<<<<< main
-use pivotwell_protocol::{
-    EpochId, File, Identity, SqlState, Stored, TableTarget, WriteId, WrittenFile,
-};
-||||||| base
-use pivotwell_protocol::{EpochId, File, SqlState, Stored, TableTarget, WriteId, WrittenFile};
-=======
 use itertools::Itertools;
 use pivotwell_protocol::{
-    Bytes, DiskId, EpochId, File, Holder, Rows, SqlState, Stored, TableTarget, WriteId,
+    Bytes, DiskId, EpochId, File, Holder, Identity, Rows, SqlState, Stored, TableTarget, WriteId,
 };
 use pivotwell_snapshot::{FileShape, RowGroup, TableSnapshot, WrittenFile};
->>>>>>> growth
 
 use super::*;
 use crate::testing::on_each_backend;
@@ -68,13 +60,7 @@ fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64])
     let shared = files.iter().cloned().map(Arc::new).collect();
     catalog.write(change, shared, Clone::clone, Default::default())?;
     let files = catalog.written().into_keys().map(|table| (table, files.clone())).collect();
-<<<<<<< main
-    catalog.commit(&Commit { author: None, writes: vec![checked], term, files })
-||||||| base
-    catalog.commit(&Commit { writes: vec![checked], term, files })
-=======
     catalog.commit(&Commit { writes: vec![checked], term, files, ..Commit::default() })
->>>>>>> growth
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.
@@ -204,22 +190,10 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
         let (catalog, table) = with_table(location);
         let successor = Arc::new(Holder { disk: DiskId(9), ..Holder::default() });
         let changes: [&dyn Fn() -> Result<()>; 4] = [
-<<<<<<< main
-            &|| catalog.note_changes_of(&[Arc::default()]),
-            &|| catalog.note_changes_of(std::slice::from_ref(&successor)),
-            &|| catalog.set_retiring("", true, &Identity::trusted("ada")).map(drop),
-            &|| catalog.note_disks(&[], &[DiskId::default()]),
-||||||| base
-            &|| catalog.note_changes_of(&[Arc::default()]),
-            &|| catalog.note_changes_of(std::slice::from_ref(&successor)),
-            &|| catalog.set_retiring("", true).map(drop),
-            &|| catalog.note_disks(&[], &[DiskId::default()]),
-=======
             &|| catalog.manifest_store().note_changes_of(&[Arc::default()]),
             &|| catalog.manifest_store().note_changes_of(std::slice::from_ref(&successor)),
-            &|| catalog.set_retiring("", true).map(drop),
+            &|| catalog.set_retiring("", true, &Identity::trusted("ada")),
             &|| catalog.manifest_store().note_disks(&[], &[DiskId::default()]),
->>>>>>> growth
         ];
         for change in changes {
             let checked = checked_now(&catalog);
@@ -288,42 +262,3 @@ fn an_epoch_stays_open_while_its_coordinator_renews_its_lease() {
         assert!(catalog.report_activity(EPOCH, &Default::default()).unwrap());
     });
 }
-<<<<<<< main
-
-#[test]
-fn a_layout_that_names_no_primary_key_takes_its_first_key_without_nulls() {
-    let rules = [false, true].map(|required| ColumnRule { required, default: None }).to_vec();
-    let (keys, lengths) = (vec![vec![0_usize], vec![1]], vec![None::<u32>; 2]);
-    let older = encode(&(&rules, &keys, &lengths, Conversions::default())).unwrap();
-    assert_eq!(read_layout(1, &older).unwrap().constraints.primary, Some(1));
-
-    let constraints = Constraints { keys, lengths, ..Constraints::default() };
-    let newer = encode(&(&rules, &constraints)).unwrap();
-    assert_eq!(read_layout(1, &newer).unwrap().constraints, constraints);
-}
-
-#[test]
-fn q141_a_layout_is_read_with_the_names_of_its_keys_or_without() {
-    let (rules, keys) = (vec![ColumnRule::default()], vec![vec![0_usize]]);
-    let mut own = Constraints { keys, primary: Some(0), ..Constraints::default() };
-    let older = encode(&(&rules, &own.keys, &own.lengths, &own.conversions, own.primary)).unwrap();
-    assert_eq!(read_layout(1, &older).unwrap().constraints, own);
-
-    own.key_names = vec![Some("my_key".into())];
-    assert_eq!(read_layout(1, &encode(&(&rules, &own)).unwrap()).unwrap().constraints, own);
-}
-||||||| base
-
-#[test]
-fn a_layout_that_names_no_primary_key_takes_its_first_key_without_nulls() {
-    let rules = [false, true].map(|required| ColumnRule { required, default: None }).to_vec();
-    let (keys, lengths) = (vec![vec![0_usize], vec![1]], vec![None::<u32>; 2]);
-    let older = encode(&(&rules, &keys, &lengths, Conversions::default())).unwrap();
-    assert_eq!(read_layout(1, &older).unwrap().constraints.primary, Some(1));
-
-    let constraints = Constraints { keys, lengths, ..Constraints::default() };
-    let newer = encode(&(&rules, &constraints)).unwrap();
-    assert_eq!(read_layout(1, &newer).unwrap().constraints, constraints);
-}
-=======
->>>>>>> growth

@@ -30,16 +30,19 @@ pub(super) fn convert(db: &Transaction) -> Result<()> {
                FROM stored_tables";
     for row in db.rows(sql, &[])? {
         let table: i64 = row.get(0)?;
-        let mut layout = read_layout(0, &row.get::<Vec<u8>>(1)?).map_err(Error::internal)?;
-        // A table that has been dropped has no schema, and its files need no bounds.
-        if let Some(schema) = row.get::<Option<Vec<u8>>>(2)? {
-            let schema = column_types::upgraded(decode_schema(&schema)?, Some(&layout.constraints));
+        let mut layout = read_layout(0, &row.get::<Vec<u8>>(1)?).ok();
+        // A table that has been dropped has no schema, and its files need no bounds. Nor do those of
+        // one that is [unreadable](crate::unreadable), as it stays.
+        let schema = row.get::<Option<Vec<u8>>>(2)?.and_then(|it| decode_schema(&it).ok());
+        if let Some((layout, schema)) = layout.as_mut().zip(schema) {
+            let schema = column_types::upgraded(schema, Some(&layout.constraints));
             layout.fields = Fields::of_files_without_ids(&schema);
             fields.insert(table, layout.fields.by_zone_key(&schema));
         }
+        let layout = layout.map_or(Ok(Vec::new()), |it| it.encode())?;
         let next_row = number_rows(db, table, &mut first_rows)?;
         let sql = "UPDATE stored_tables SET layout = $2, next_row = $3 WHERE id = $1";
-        db.execute(sql, &values![table, layout.encode()?, next_row])?;
+        db.execute(sql, &values![table, layout, next_row])?;
     }
     let sql = "SELECT id, record, table_id, holders FROM stored_files
                WHERE id > $1 ORDER BY id LIMIT 1024";
@@ -108,13 +111,15 @@ fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
     let ((keys, lengths), rest): ((Vec<Vec<usize>>, _), _) = next(rest)?;
     let (conversions, rest) = next(rest)?;
     // An older row does not say which key is primary. The first that allows no NULL behaves as one.
-    let primary = match rest {
+    let (primary, rest) = match rest {
         [] => {
-            (0..).zip(&keys).find(|key| key.1.iter().all(|&at| rules[at].required)).map(|it| it.0)
+            let is_required = |at: &usize| rules.get(*at).is_some_and(|it| it.required);
+            ((0..).zip(&keys).find(|key| key.1.iter().all(is_required)).map(|it| it.0), rest)
         }
-        rest => postcard::from_bytes(rest)?,
+        rest => postcard::take_from_bytes(rest)?,
     };
-    let constraints = Constraints { keys, lengths, conversions, primary };
+    let (key_names, _) = next(rest)?;
+    let constraints = Constraints { keys, lengths, conversions, primary, key_names };
     Ok(Layout { copies, rules, constraints, ..Layout::default() })
 }
 
@@ -185,5 +190,19 @@ mod tests {
         let constraints = Constraints { keys, lengths, ..Constraints::default() };
         let newer = encode(&(&rules, &constraints)).unwrap();
         assert_eq!(read_layout(1, &newer).unwrap().constraints, constraints);
+    }
+
+    #[test]
+    fn q141_a_layout_is_read_with_the_names_of_its_keys_or_without() {
+        let (rules, keys) = (vec![ColumnRule::default()], vec![vec![0_usize]]);
+        let mut own = Constraints { keys, primary: Some(0), ..Constraints::default() };
+        let older =
+            encode(&(&rules, &own.keys, &own.lengths, &own.conversions, own.primary)).unwrap();
+        assert_eq!(read_layout(1, &older).unwrap().constraints, own);
+
+        own.key_names = vec![Some("my_key".into())];
+        let converted =
+            read_layout(1, &encode(&(&rules, &own)).unwrap()).unwrap().encode().unwrap();
+        assert_eq!(Layout::decode(1, &converted).unwrap().constraints, own);
     }
 }

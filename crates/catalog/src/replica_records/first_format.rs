@@ -1,4 +1,4 @@
-//! Reads the replicas of the first version that kept any, whose records were one value each.
+//! Reads the replicas of earlier versions, whose records were one value each.
 //!
 //! A cluster still has those if its catalog was lost before or during its upgrade.
 
@@ -13,9 +13,10 @@ use crate::database::Runs;
 use crate::{Row, values};
 
 const COUNTERS: [&str; 4] = ["storage", "tables", "views", "users"];
-/// These records do not name their layout. It shows in whether they have the set of replicas.
-const LAYOUT_WITHOUT_REPLICA_SET: u64 = 20;
-const LAYOUT_WITH_REPLICA_SET: u64 = 24;
+/// These records do not name their layout. It shows in the newest of these tables that they have,
+/// each of which was in every record from then on.
+const LAYOUTS: [(&str, u64); 2] = [("last_forced", 28), ("catalog_replicas", 24)];
+const FIRST_LAYOUT: u64 = 20;
 
 #[derive(Deserialize)]
 struct Record {
@@ -39,10 +40,8 @@ struct KeyedRows<K: Ord> {
 pub(super) fn decode(encoded: &[u8]) -> Result<Frame> {
     let Record { span, counters, epochs, tables, stored_tables, stored_files, whole } =
         postcard::from_bytes(encoded).map_err(|_| unreadable())?;
-    let layout = match whole.contains_key("catalog_replicas") {
-        true => LAYOUT_WITH_REPLICA_SET,
-        false => LAYOUT_WITHOUT_REPLICA_SET,
-    };
+    let newest = LAYOUTS.iter().find(|(table, _)| whole.contains_key(*table));
+    let layout = newest.map_or(FIRST_LAYOUT, |(_, layout)| *layout);
     let counters = COUNTERS.iter().zip(counters).map(|(name, value)| values![name, value].into());
     let mut statements = vec![("REPLACE INTO counters VALUES ($1, $2)".into(), counters.collect())];
     for (table, rows) in [("tables", tables), ("stored_tables", stored_tables)] {

@@ -1,10 +1,6 @@
 //! The bytes of a replica's record: frames, each small enough to be made and read in memory.
 //!
-//! ```text
-//!   its length, with the top bit set: 8 bytes | a nonce: 12 | a `Frame`, compressed and encrypted
-//! ```
-//!
-//! Without the top bit, it is a whole record of the [first format](super::first_format).
+//! Each is compressed, and then [sealed](crate::replica_keys).
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -12,16 +8,14 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use parking_lot::Mutex;
 use pivotwell_protocol::{EpochId, Error, RecordSpan, Result, SqlState};
 use pivotwell_replication::Epochs;
-use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 
 use super::{first_format, unreadable};
 use crate::Value;
 use crate::database::Runs;
+use crate::replica_keys::{Keys, Opened};
 
-const IS_FRAME: u64 = 1 << 63;
-const LENGTH_BYTES: usize = 8;
 /// A frame ends once its values have about this size.
 const FRAME_BYTES: usize = 1 << 20;
 const MOST_BYTES_IN_MEMORY: usize = 8 << 20;
@@ -48,7 +42,7 @@ pub struct RecordBytes {
 }
 
 pub(super) struct FrameWriter {
-    key: LessSafeKey,
+    keys: Keys,
     open: Frame,
     open_bytes: usize,
     written: RecordBytes,
@@ -82,10 +76,14 @@ impl RecordBytes {
 }
 
 impl FrameWriter {
-    pub fn new(key: LessSafeKey, layout: u64, span: RecordSpan, epochs: &Epochs) -> Self {
+    pub fn new(keys: Keys, layout: u64, span: RecordSpan, epochs: &Epochs) -> Result<Self> {
         let epochs = epochs.0.iter().map(|(id, it)| (*id, (it.committed, it.doubted))).collect();
         let open = Frame { layout, span, number: 0, is_last: false, epochs, statements: vec![] };
-        Self { key, open, open_bytes: 0, written: RecordBytes::default() }
+        let mut written = RecordBytes::default();
+        if span.since == 0 {
+            written.append(&keys.head()?)?;
+        }
+        Ok(Self { keys, open, open_bytes: 0, written })
     }
 
     pub fn push(&mut self, (sql, each): Runs) -> Result<()> {
@@ -106,34 +104,24 @@ impl FrameWriter {
 
     fn end_frame(&mut self) -> Result<()> {
         let encoded = postcard::to_stdvec(&self.open).map_err(Error::internal)?;
-        let mut sealed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
-        let nonce: [u8; NONCE_LEN] = rand::random();
-        let unique = Nonce::assume_unique_for_key(nonce);
-        (self.key.seal_in_place_append_tag(unique, Aad::empty(), &mut sealed))
-            .map_err(Error::internal)?;
-        let length = (sealed.len() as u64 | IS_FRAME).to_le_bytes();
+        let packed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
         (self.open.epochs, self.open.statements, self.open_bytes) = Default::default();
         self.open.number += 1;
-        self.written.append(&[&length[..], &nonce, &sealed].concat())
+        self.written.append(&self.keys.seal(packed)?)
     }
 }
 
 /// The frame at `offset`, which moves past it.
-pub(super) fn read_frame(key: &LessSafeKey, from: &RecordBytes, offset: &mut u64) -> Result<Frame> {
-    let mut take = |length: u64| {
+pub(super) fn read_frame(keys: &mut Keys, from: &RecordBytes, offset: &mut u64) -> Result<Frame> {
+    let take = |length: u64| {
         let bytes = from.read(*offset, length)?;
         *offset += bytes.len() as u64;
         Ok::<_, Error>(bytes)
     };
-    let length = take(LENGTH_BYTES as u64)?.try_into().map_err(|_| unreadable())?;
-    let length = u64::from_le_bytes(length);
-    let nonce = Nonce::try_assume_unique_for_key(&take(NONCE_LEN as u64)?);
-    let mut sealed = take(length & !IS_FRAME)?;
-    let packed = nonce.and_then(|nonce| key.open_in_place(nonce, Aad::empty(), &mut sealed));
-    let encoded = packed.ok().and_then(|it| zstd::decode_all(&*it).ok()).ok_or_else(unreadable)?;
-    match length & IS_FRAME {
-        0 => first_format::decode(&encoded),
-        _ => postcard::from_bytes(&encoded).map_err(|_| unreadable()),
+    let unpack = |packed: &[u8]| zstd::decode_all(packed).map_err(|_| unreadable());
+    match keys.open_next(take)?.ok_or_else(unreadable)? {
+        Opened::Frame(packed) => postcard::from_bytes(&unpack(&packed)?).map_err(|_| unreadable()),
+        Opened::WholeRecord(packed) => first_format::decode(&unpack(&packed)?),
     }
 }
 

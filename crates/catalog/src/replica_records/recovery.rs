@@ -3,33 +3,73 @@
 //! The replica's records are run on a scratch database of their own layout. That is migrated as any
 //! catalog would be, and only then copied. So a replica of any earlier version serves, in bounded memory.
 
-use pivotwell_protocol::{CommitId, Result};
-use pivotwell_replication::{Epoch, Epochs, LEAP};
-use ring::aead::LessSafeKey;
+use parking_lot::Mutex;
+use pivotwell_protocol::{EpochId, Result};
+use pivotwell_replication::{Epoch, Epochs, History, LEAP, Standing};
 
 use super::frames::{Frame, RecordBytes, read_frame};
-use super::{COUNTERS, WHOLE, begin_lineage, key, refusal, unreadable};
+use super::{
+    COUNTERS, FORMER_WORKERS, GIVEN_UP, LAST_FORCED, RECOVERIES, WHOLE, begin_lineage,
+    of_strangers, parted, refusal, unreadable,
+};
 use crate::backup::replace_rows;
+use crate::giving_up::{note_forced, read_history};
 use crate::history::forget_running_queries;
-use crate::manifests::{REVISION, add_epochs, note_disks_changed, read_epochs};
+use crate::home::{TENTATIVE, set_counter};
+use crate::manifests::{REVISION, add_epochs, close_open_backups, note_disks_changed};
 use crate::migrations::{self, LAYOUT};
-use crate::{Catalog, Durability, Transaction, replica_set, values};
+use crate::replica_keys::{Keys, publish_key};
+use crate::{Catalog, Durability, Row, Transaction, replica_set, values};
 
-const RECOVERIES: &str = "recoveries";
+/// What the records of one replica come to.
+pub struct ReplicaContents {
+    pub history: History,
+    replicated: Mutex<Replicated>,
+}
 
 /// What a replica has of the catalog, in today's layout.
 struct Replicated {
     scratch: Transaction,
-    epochs: Epochs,
-    last_commit: CommitId,
+    /// That of its records. A migration can only guess at the rows of a later table.
+    layout: u64,
 }
 
 impl Catalog {
-    /// Becomes what the records of `replica` describe, in one transaction, unless it has their last
-    /// commit already. Says whether it has changed.
-    pub fn recover(&self, replica: &RecordBytes) -> Result<bool> {
-        let replicated = Replicated::read(&self.database().read(key)?, replica)?;
-        let has_changed = self.database().write(Durability::Now, |db| replicated.save(db))?;
+    /// `replica` is the bytes of its records.
+    pub fn open_replica(&self, replica: &RecordBytes) -> Result<ReplicaContents> {
+        let (replicated, epochs) = Replicated::read(self.database().read(Keys::read)?, replica)?;
+        Ok(ReplicaContents { history: replicated.history(epochs)?, replicated: replicated.into() })
+    }
+
+    /// Becomes what the replica describes, in one transaction, unless it accounts for all of that
+    /// already. Says whether it has changed.
+    pub fn recover(&self, replica: &ReplicaContents, standing: Standing) -> Result<bool> {
+        let (history, replicated) = (&replica.history, replica.replicated.lock());
+        let has_changed = self.database().write(Durability::Now, |db| {
+            let own = read_history(db)?;
+            if own.covers(history) {
+                return Ok(false);
+            }
+            if !history.may_replace(&own, standing) {
+                return Err(if standing.has_moved && standing.is_upheld {
+                    of_strangers(&own)
+                } else {
+                    parted()
+                });
+            }
+            replicated.save(db, &own.epochs, &history.epochs)?;
+            let set = history.set_after_recovery(&own, standing);
+            if set != history.set && !set.members.is_empty() {
+                replica_set::save(db, &set, &[])?;
+            }
+            // A later step is judged by the set that this one brings, so only a proof clears the mark.
+            if standing.is_tentative {
+                set_counter(db, TENTATIVE, 1)?;
+            }
+            close_open_backups(db)?;
+            self.repeat_reset(db)?;
+            Ok(true)
+        })?;
         if has_changed {
             self.withdraw_proof();
         }
@@ -43,11 +83,11 @@ impl Catalog {
 }
 
 impl Replicated {
-    fn read(key: &LessSafeKey, replica: &RecordBytes) -> Result<Self> {
+    fn read(mut keys: Keys, replica: &RecordBytes) -> Result<(Self, Epochs)> {
         let (scratch, mut epochs) = (Transaction::on_scratch_database()?, Epochs::default());
         let (mut offset, mut last) = (0, None::<Frame>);
         while offset < replica.size() {
-            let frame = read_frame(key, replica, &mut offset)?;
+            let frame = read_frame(&mut keys, replica, &mut offset)?;
             if frame.layout > LAYOUT {
                 return Err(refusal("the replica is from a newer Pivotwell")
                     .with_hint("Start the version that last ran, or a later one."));
@@ -68,26 +108,56 @@ impl Replicated {
         let sql = "DELETE FROM stored_files WHERE table_id NOT IN (SELECT id FROM stored_tables)";
         scratch.execute(sql, &[])?;
         migrations::advance(&scratch, last.layout..LAYOUT)?;
-        Ok(Self { scratch, epochs, last_commit: last.span.mark.commit })
+        Ok((Self { scratch, layout: last.layout }, epochs))
     }
 
-    /// Says whether the database needed it.
-    fn save(&self, db: &Transaction) -> Result<bool> {
+    fn has(&self, table: &str) -> bool {
+        migrations::tables_of(self.layout).contains(&table)
+    }
+
+    fn rows(&self, table: &str) -> Result<Vec<Row>> {
+        match self.has(table) {
+            true => self.scratch.rows(&format!("SELECT * FROM {table}"), &[]),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    fn history(&self, mut epochs: Epochs) -> Result<History> {
+        for row in self.rows(GIVEN_UP)? {
+            epochs.0.entry(EpochId(row.get::<i64>(0)? as u64)).or_default().given_up =
+                row.get(1)?;
+        }
+        // The replica of an earlier version does not say.
+        let forced_at = self.rows(LAST_FORCED)?.first().map_or(Ok(u64::MAX), |row| row.get(0))?;
+        Ok(History {
+            epochs,
+            set: replica_set::of_rows(&self.rows(replica_set::TABLE)?)?,
+            forced_at,
+        })
+    }
+
+    fn save(&self, db: &Transaction, own: &Epochs, replicated: &Epochs) -> Result<()> {
         db.take_time()?;
-        let own = read_epochs(db)?;
-        if own.know(self.last_commit) {
-            return Ok(false);
+        // An epoch that loses commits forgets which of its writes have ended, so their files are set aside.
+        let mut replicated = replicated.clone();
+        for (id, epoch) in own.0.iter().filter(|(_, it)| it.committed > 0) {
+            let kept = replicated.0.entry(*id).or_default();
+            if kept.committed < epoch.committed {
+                kept.doubted = true;
+                db.execute("DELETE FROM epochs WHERE id = $1", &values![id.0 as i64])?;
+            }
         }
-        if own.last_commit().is_some_and(|last| !self.epochs.know(last)) {
-            let message = "the catalog and the replica each have commits that the other lacks";
-            return Err(refusal(message).with_hint("Restore a backup from before they parted."));
-        }
-        add_epochs(db, &self.epochs)?;
+        add_epochs(db, &replicated)?;
+        // The replica does not say which have been closed since, and have had their files deleted.
+        db.execute("UPDATE epochs SET closed = 1", &[])?;
         self.save_tables(db)?;
         self.save_manifests(db)?;
         db.execute("DELETE FROM table_counts", &[])?;
         for (table, condition, _) in WHOLE {
-            replace_rows(&self.scratch, db, table, condition)?;
+            // The replica of an earlier version does not list them.
+            if *table != FORMER_WORKERS || self.has(table) {
+                replace_rows(&self.scratch, db, table, condition)?;
+            }
         }
         // Every row is news to whoever has read the old catalog, and no id is given out again.
         for name in COUNTERS {
@@ -101,10 +171,14 @@ impl Replicated {
         db.execute(sql, &values![db.counter(REVISION)?, LEAP / 2])?;
         note_disks_changed(db)?;
         replica_set::note_recovery(db)?;
+        if !self.has(LAST_FORCED) {
+            note_forced(db)?;
+        }
+        publish_key(db)?;
         crate::gateway_sessions::note_recovery(db)?;
         db.advance(RECOVERIES, 1)?;
         forget_running_queries(db)?;
-        begin_lineage(db).map(|()| true)
+        begin_lineage(db)
     }
 
     /// A table whose statistics are still the same keeps its sample.

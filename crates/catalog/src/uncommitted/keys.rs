@@ -1,19 +1,22 @@
 //! What lets a write to a table with keys commit while others keep adding rows.
 //!
-//! A commit fails if the table has gained rows since its keys were checked. Its transaction then takes a
+//! A commit fails if the table has gained rows since its keys were checked, and their [bounds](NewerKeys)
+//! do not rule out a clash. Its transaction then takes a
 //! *turn* at that table, and checks its keys against the new files. No other write to the table commits
 //! during a turn. Only progress rests on that: a turn lapses by itself, and each commit still checks.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{FileId, Result};
+use pivotwell_snapshot::WrittenFile;
 
-use super::Uncommitted;
+use super::{Commit, Uncommitted};
 use crate::contents::{Contents, Edit, keys_conflict};
 use crate::database::repeated;
-use crate::manifests::has_rows_since;
+use crate::manifests::NewerKeys;
 use crate::{Catalog, Durability, Table, Transaction, values};
 
 const LONGEST_TURN: Duration = Duration::from_secs(60);
@@ -34,15 +37,46 @@ impl Uncommitted {
         });
         checks.filter(|(id, _)| after.written.contains_key(id)).collect()
     }
+}
 
-    /// For its commit, which also ends its turn.
-    pub(super) fn check_keys(&self, db: &Transaction, after: &Contents) -> Result<()> {
-        for (id, (_, revision)) in self.keyed_tables(after) {
-            if has_rows_since(db, id, revision)? || is_anothers_turn(db, id, &self.turn)? {
+/// What one transaction of the database has read so far, for a group of commits.
+#[derive(Default)]
+pub(super) struct KeyChecks {
+    newer: NewerKeys,
+    /// By the table's id, who has a turn at it.
+    turns: BTreeMap<i64, Option<String>>,
+}
+
+impl KeyChecks {
+    /// Fails if rows that were added since the member's keys were checked may repeat one, or if it is
+    /// another's turn. `beside` gives the files that earlier members add to a table.
+    pub fn check<'a>(
+        &mut self,
+        db: &Transaction,
+        (member, commit): (&Uncommitted, &Commit),
+        after: &Contents,
+        beside: impl Fn(i64) -> &'a [&'a WrittenFile],
+    ) -> Result<()> {
+        for (id, (table, revision)) in member.keyed_tables(after) {
+            let turn = match self.turns.entry(id) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(unknown) => unknown.insert(holder_of_turn(db, id)?),
+            };
+            if turn.is_some() && *turn != member.turn
+                || self.newer.may_clash(db, &table, revision, &commit.files[&id], beside(id))?
+            {
                 return Err(keys_conflict());
             }
         }
-        end_turn(db, &self.turn)
+        Ok(())
+    }
+
+    /// For a member that has passed all its checks.
+    pub fn end_turn_of(&mut self, db: &Transaction, member: &Uncommitted) -> Result<()> {
+        if member.turn.is_some() {
+            self.turns.clear();
+        }
+        end_turn(db, &member.turn)
     }
 }
 
@@ -57,10 +91,13 @@ impl Catalog {
         // A recovery brings in files of earlier revisions.
         let is_unbroken =
             self.1.as_ref().is_some_and(|it| it.lock().recoveries == self.recoveries());
-        let doubted = self.keyed_tables().into_values().filter_map(|(table, revision)| {
+        let keyed = self.keyed_tables();
+        // Under the names that they have now.
+        let doubted = self.tables().into_iter().filter_map(|table| {
+            let revision = keyed.get(&table.id)?.1;
             let manifest = manifests.tables.get(&table.id).filter(|it| it.appended > revision)?;
-            let checked = manifest.files().filter(|it| is_unbroken && it.added <= revision);
-            Some(KeysInDoubt { table, checked: checked.map(|it| it.id).collect() })
+            let checked = manifest.files.iter().filter(|it| is_unbroken && it.added <= revision);
+            Some(KeysInDoubt { table, checked: checked.filter_map(|it| it.stored_id()).collect() })
         });
         Ok(doubted.collect())
     }
@@ -107,11 +144,14 @@ fn job(table: i64) -> String {
 }
 
 /// One that seems to have far longer to run is from before the clock was set back, and is void.
-fn is_anothers_turn(db: &Transaction, table: i64, own: &Option<String>) -> Result<bool> {
+fn holder_of_turn(db: &Transaction, table: i64) -> Result<Option<String>> {
     let sql = "SELECT holder FROM leases
                WHERE job = $1 AND expires_at BETWEEN now_micros() AND now_micros() + $2";
-    let holder = db.value::<String>(sql, &values![job(table), 2 * LONGEST_TURN])?;
-    Ok(holder.is_some() && holder != *own)
+    db.value(sql, &values![job(table), 2 * LONGEST_TURN])
+}
+
+fn is_anothers_turn(db: &Transaction, table: i64, own: &Option<String>) -> Result<bool> {
+    Ok(holder_of_turn(db, table)?.is_some_and(|holder| Some(&holder) != own.as_ref()))
 }
 
 fn end_turn(db: &Transaction, own: &Option<String>) -> Result<()> {

@@ -3,17 +3,18 @@
 //! A client or a file keeps those rows whatever is rolled back. So these notes are no edits, and
 //! outlast a rollback to a savepoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use super::{Scope, Uncommitted};
-use crate::contents::{Contents, Edit, Meaning};
+use crate::contents::{Contents, Edit};
 use crate::manifests::has_rows_since;
 use crate::{Catalog, Table, Transaction};
 
 /// What a query does with the rows that it reads.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reading {
     /// It tells of them in one short row, as a count does. Any later read stands in for it.
     Summary,
@@ -21,23 +22,22 @@ pub enum Reading {
     Rows,
 }
 
-/// By the table's name, the read that counts.
-#[derive(Clone, Default)]
-pub struct QueryReads(BTreeMap<String, QueryRead>);
+/// By the table's id, the read that counts. They hold at any coordinator.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueryReads(BTreeMap<i64, QueryRead>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct QueryRead {
     reading: Reading,
-    /// The id of the table that had the name.
-    table: i64,
+    /// What other transactions called the table. They may give that name to another.
+    name: String,
     revision: u64,
 }
 
 impl QueryReads {
-    fn note(&mut self, name: &str, read: QueryRead) {
-        let counted = self.0.entry(name.to_owned()).or_insert(read);
-        if counted.reading == Reading::Summary {
-            *counted = read;
+    fn note(&mut self, table: i64, read: QueryRead) {
+        if self.0.get(&table).is_none_or(|counted| counted.reading == Reading::Summary) {
+            self.0.insert(table, read);
         }
     }
 }
@@ -50,19 +50,29 @@ impl Uncommitted {
         before: &Contents,
         after: &Contents,
     ) -> Result<()> {
-        for (name, read) in &self.query_reads.0 {
-            let Some(table) = before.tables.get(name) else { continue };
-            if after.meaning(name) == Meaning::Table(table.id) || !table.definition.is_stored() {
-                continue;
-            }
+        let reads = &self.query_reads.0;
+        if reads.is_empty() || self.edits.iter().all(|it| it.redefined_table().is_none()) {
+            return Ok(());
+        }
+        let left = BTreeSet::from_iter(after.tables.values().map(|it| it.id));
+        let gone = before.tables.values().filter(|it| !left.contains(&it.id));
+        for Table { id, definition, .. } in gone.map(|it| &**it) {
             // A write that reads the table has its own premise.
-            let is_read =
-                |it: &Edit| matches!(it, Edit::Read { table: it, .. } if it.id == table.id);
+            let is_read = |it: &Edit| matches!(it, Edit::Read { table, .. } if table.id == *id);
             let is_read_by_write = self.edits.iter().any(is_read);
-            if (read.reading == Reading::Rows || !is_read_by_write)
-                && (read.table != table.id || has_rows_since(db, table.id, read.revision)?)
-            {
-                return Err(changed_since_read(name));
+            let counts = |read: &QueryRead| read.reading == Reading::Rows || !is_read_by_write;
+            let own = reads.get(id);
+            let was_another = reads.iter().any(|(table, read)| {
+                let is_of_predecessor = table != id && read.name == definition.name;
+                is_of_predecessor
+                    && (read.reading == Reading::Rows || own.is_none() && counts(read))
+            });
+            let has_other_rows = match own.filter(|read| counts(read)) {
+                Some(read) => was_another || has_rows_since(db, *id, read.revision)?,
+                None => was_another,
+            };
+            if has_other_rows && definition.is_stored() {
+                return Err(changed_since_read(&definition.name));
             }
         }
         Ok(())
@@ -87,9 +97,14 @@ impl Catalog {
                 // The transaction has made it, so nobody else can add to it.
                 continue;
             }
-            uncommitted
-                .query_reads
-                .note(&definition.name, QueryRead { reading, table: *id, revision });
+            // The transaction itself may have renamed it.
+            let committed = uncommitted.shown.as_ref().map(|it| &it.0.tables);
+            let known = committed.and_then(|all| {
+                let named = all.get(&definition.name).filter(|it| it.id == *id);
+                named.or_else(|| all.values().find(|it| it.id == *id))
+            });
+            let name = known.map_or(definition, |it| &it.definition).name.clone();
+            uncommitted.query_reads.note(*id, QueryRead { reading, name, revision });
         }
     }
 

@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{EpochId, Error, Result, SqlState, WriteId};
 use pivotwell_snapshot::WrittenFile;
 
+use super::keys::KeyChecks;
 use super::{Commit, Uncommitted};
-use crate::contents::{Contents, Edit, Meaning, Written, conflict, keys_conflict, not_gathered};
+use crate::contents::{Contents, Edit, Meaning, Written, conflict, not_gathered};
 use crate::manifests::{
-    DeletionLogs, NewerKeys, has_more_copies, has_rows_since, release, revise_in, save_written,
+    DeletionLogs, has_more_copies, has_rows_since, release, revise_in, save_written,
 };
 use crate::{Catalog, Transaction};
 
@@ -27,8 +28,9 @@ pub(crate) type WaitingCommit = (Arc<Mutex<Uncommitted>>, Commit);
 #[derive(Default)]
 struct Additions<'a> {
     by_table: BTreeMap<i64, (Written, Vec<&'a WrittenFile>)>,
-    writes: Vec<WriteId>,
-    newer_keys: NewerKeys,
+    /// Those that have files among them. Any other keeps its manifest, since a query may read it.
+    writes: BTreeSet<WriteId>,
+    keys: KeyChecks,
     deletions: DeletionLogs,
 }
 
@@ -59,9 +61,10 @@ impl Catalog {
 
     fn commit_gathered(&self, uncommitted: &Mutex<Uncommitted>, commit: &Commit) -> Result<()> {
         let files = BTreeMap::from_iter(commit.files.keys().map(|table| (*table, Vec::new())));
-        let members = commit.gathered.iter().map(|(catalog, term)| {
+        let members = commit.gathered.iter().map(|(catalog, author, term)| {
             let edits = catalog.1.as_deref().ok_or_else(not_gathered)?;
-            Ok((edits, Commit { term: *term, files: files.clone(), ..Commit::default() }))
+            let (author, term, files) = (author.clone(), *term, files.clone());
+            Ok((edits, Commit { author, term, files, ..Commit::default() }))
         });
         let members = members.collect::<Result<Vec<_>>>()?;
         let group = [(uncommitted, commit)]
@@ -95,14 +98,16 @@ impl Catalog {
         for &(uncommitted, commit) in group {
             let start =
                 Contents::new(after.tables.clone(), after.views.clone(), after.directory.clone());
-            let outcome = match uncommitted.replay(start) {
-                Ok(next) => match self.admit(db, uncommitted, commit, &next, &mut additions) {
-                    // Only a check gives 40001. After another error the database may have rolled back.
-                    Err(error) if error.state != SqlState::SERIALIZATION_FAILURE => {
-                        return Err(error);
+            let outcome = match uncommitted.replay_for(commit, &start) {
+                Ok(next) => {
+                    match self.admit(db, uncommitted, commit, [&start, &next], &mut additions) {
+                        // Only a check gives 40001. After another error the database may have rolled back.
+                        Err(error) if error.state != SqlState::SERIALIZATION_FAILURE => {
+                            return Err(error);
+                        }
+                        admitted => admitted.map(|()| after = next),
                     }
-                    admitted => admitted.map(|()| after = next),
-                },
+                }
                 Err(refusal) => Err(refusal),
             };
             outcomes.push(outcome);
@@ -126,34 +131,33 @@ impl Catalog {
         Ok(outcomes)
     }
 
-    /// Checks one member, whose edits lead to `after`. If it is refused, it has changed nothing.
+    /// Checks one member, whose edits lead from `before` to `after`. If it is refused, it has changed nothing.
     fn admit<'a>(
         &self,
         db: &Transaction,
         uncommitted: &Uncommitted,
         commit: &'a Commit,
-        after: &Contents,
+        [before, after]: [&Contents; 2],
         additions: &mut Additions<'a>,
     ) -> Result<()> {
-        let has_its_files = |(table, written): (&i64, &Written)| {
-            commit.files.get(table).is_some_and(|secured| secured.len() == written.files.len())
-        };
         uncommitted.commit_id.iter().try_for_each(|it| it.term.check(db))?;
         uncommitted.check_premises(db)?;
-        if !after.written.iter().all(has_its_files) {
-            return Err(lacks_files());
-        }
+        uncommitted.check_query_reads(db, before, after)?;
         let mut deleted = Vec::new();
         for written in after.written.values().filter(|it| !it.deleted.is_empty()) {
             let [own, committed] = written.deleted_by_origin();
             deleted
                 .extend([own, additions.deletions.locate(db, committed, u64::MAX)?.all_found()?]);
         }
-        uncommitted.check_keys(db, commit, after, additions)?;
+        let beside = |table| additions.by_table.get(&table).map_or(&[][..], |(_, files)| files);
+        additions.keys.check(db, (uncommitted, commit), after, beside)?;
         self.0.manifests.check_disks(db, &commit.writes, commit.files.values().flatten())?;
         commit.term.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
 
-        additions.writes.extend(commit.writes.iter().map(|checked| checked.write));
+        crate::recorder::unsettled::settle(db, &uncommitted.unsettled)?;
+        additions.keys.end_turn_of(db, uncommitted)?;
+        let stored = commit.files.values().flatten().filter_map(WrittenFile::stored_id);
+        additions.writes.extend(stored.map(|id| id.write));
         deleted.into_iter().for_each(|rows| additions.deletions.delete(rows));
         uncommitted.commit_id.iter().try_for_each(|it| it.save(db, self.member().0))?;
         crate::audit::save(db, &uncommitted.edits)?;
@@ -168,6 +172,16 @@ impl Catalog {
 }
 
 impl Uncommitted {
+    /// What its edits make of `before`. It asks the database nothing, so a refusal fails no other member.
+    fn replay_for(&self, commit: &Commit, before: &Contents) -> Result<Contents> {
+        commit.author.iter().try_for_each(|it| it.check(&before.directory.users, &self.edits))?;
+        let after = self.replay(before.clone())?;
+        let has_its_files = |(table, written): (&i64, &Written)| {
+            commit.files.get(table).is_some_and(|secured| secured.len() == written.files.len())
+        };
+        if after.written.iter().all(has_its_files) { Ok(after) } else { Err(lacks_files()) }
+    }
+
     /// The premises that are left out are checked in the database, which lacks a group's earlier members.
     fn only_changes_rows(&self) -> bool {
         self.edits.iter().all(|edit| match edit {
@@ -195,30 +209,6 @@ impl Uncommitted {
                     return Err(conflict(name));
                 }
                 _ => redefined.extend(edit.redefined_table()),
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if rows that were added since its keys were checked may repeat one.
-    fn check_keys(
-        &self,
-        db: &Transaction,
-        commit: &Commit,
-        after: &Contents,
-        Additions { by_table, newer_keys, .. }: &mut Additions<'_>,
-    ) -> Result<()> {
-        let mut seen = BTreeSet::new();
-        for edit in &self.edits {
-            // The first check of a table is the oldest.
-            if let Edit::KeysChecked { table, revision } = edit
-                && after.written.contains_key(&table.id)
-                && seen.insert(table.id)
-            {
-                let beside = by_table.get(&table.id).map_or(&[][..], |(_, files)| files);
-                if newer_keys.may_clash(db, table, *revision, &commit.files[&table.id], beside)? {
-                    return Err(keys_conflict());
-                }
             }
         }
         Ok(())
