@@ -13,7 +13,6 @@ from tests.bugs import known_issue
 #: The later one names itself in its user agent, and the earlier one does not.
 each_jdbc = pytest.mark.parametrize("version", ["18.3.0", "19.0.0"])
 OPT_IN = "&pivotwell.arrow_jdbc_writes=on"
-CONVERTS = "&pivotwell.arrow_jdbc_conversions=on"
 ADBC = "org.apache.arrow.adbc:adbc-driver-flight-sql:0.20.0"
 FROM_WORKERS = "SELECT timestamp '2024-07-01 12:20', sum(x) FROM generate_series(1, 1000000) x"
 
@@ -192,7 +191,7 @@ def test_k78_a_url_that_opts_in_writes_and_has_transactions_in_sql(jdbc, db):
         cut();
         for (var sql : List.of("BEGIN", "INSERT INTO t VALUES (4)", "ROLLBACK"))
             c.createStatement().execute(sql);""",
-        "&user=ada&password=x" + OPT_IN + CONVERTS,
+        "&user=ada&password=x" + OPT_IN,
     )
     assert keys(db) == [1, 2, 3]
 
@@ -216,7 +215,7 @@ def test_k77_a_bound_time_is_stored_and_found_as_itself(jdbc, db, zone):
             else for (var rows = bound.executeQuery(); rows.next(); )
                 System.out.println(rows.getInt(1));
         }""",
-        f"{OPT_IN}{CONVERTS}&timezone={zone}",
+        f"{OPT_IN}&timezone={zone}",
         zone,
     )
     db.execute(f"SET timezone = '{zone}'")

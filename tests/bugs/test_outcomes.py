@@ -105,10 +105,10 @@ def conversation(cluster, *turns: bytes) -> list[list[str]]:
 @pytest.mark.parametrize("end", [message(b"c"), message(b"f", b"why\0")], ids=["done", "fail"])
 @pytest.mark.parametrize("is_extended", [False, True])
 def test_cli1_statements_after_a_refused_copy_get_their_own_answers(cluster, db, end, is_extended):
-    copy, rows = "COPY t FROM STDIN", message(b"d", b"7\n") * 100 + end
+    copy, rows = "COPY missing FROM STDIN", message(b"d", b"7\n") * 100 + end
     load = bound(copy) + EXECUTE + SYNC + rows if is_extended else query(copy) + rows
     later = map(query, [insert(1), "SELECT a FROM t", "SELECT 1 / 0"])
-    answers = [["0A000"], ["INSERT 0 1"], ["1", "SELECT 1"], ["22012"]]
+    answers = [["42P01"], ["INSERT 0 1"], ["1", "SELECT 1"], ["22012"]]
     assert conversation(cluster, load, *later) == answers
 
 

@@ -121,7 +121,8 @@ def test_gap7_pandas_writes_a_frame_with_its_index(own_cluster):
     engine.dispose()
     with own_cluster.connect() as db:
         assert outcome(db, "SELECT * FROM frame ORDER BY id") == [(0, 7), (1, 8)]
-        assert outcome(db, "CREATE UNIQUE INDEX i ON frame (id)") == "0A000"
+        db.execute("CREATE UNIQUE INDEX by_id ON frame (id)")
+        assert outcome(db, "INSERT INTO frame VALUES (2, 8)") == "23505"
         assert outcome(db, "CREATE INDEX i ON frame (missing)") == "42703"
         assert outcome(db, "CREATE INDEX i ON missing (id)") == "42P01"
 
