@@ -259,7 +259,8 @@ impl Program {
         refuses_nul: bool,
         changes: Option<ChangeColumns>,
     ) -> Result<SchemaRef> {
-        let writing = Writing { target, schema, refuses_nul, changes, files: self.add_column(WRITTEN_FILE)? };
+        let writing =
+            Writing { target, schema, refuses_nul, changes, files: self.add_column(WRITTEN_FILE)? };
         self.encoded.writing = Some(wire::encode_writing(&writing)?);
         let files = self.writing.insert(writing).files;
         self.schema(&[files])

@@ -214,7 +214,8 @@ pub fn check(fragment: &Fragment, cut: Cut, estimates: &Estimates) -> Result<()>
                 let is_shuffle = join.strategy() == Strategy::Shuffle;
                 let sees_all = is_shuffle && matches!(cut, Cut::Buckets | Cut::Whole);
                 let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
-                let finds_matches = !is_shuffle || !matches!(cut, Cut::Anywhere | Cut::Keys | Cut::Rows);
+                let finds_matches =
+                    !is_shuffle || !matches!(cut, Cut::Anywhere | Cut::Keys | Cut::Rows);
                 let mut residual = join.residual.iter().map(|&expr| estimates.expr(expr));
                 let needs_all_matches = residual.any(|it| it.volatile || it.keeps_first_match);
                 finds_matches

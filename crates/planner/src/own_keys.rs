@@ -165,7 +165,8 @@ pub fn diverts_to(plan: &Plan) -> Option<ExchangeId> {
 fn branches(mut own: Plan, mut diverted: Plan, above: Vec<(Operator, Option<Layout>)>) -> Plan {
     for (operator, needs) in above.into_iter().rev() {
         own = own.apply(operator.clone());
-        diverted = Plan::Apply(Box::new(Apply { input: diverted, operator, needs }));
+        diverted =
+            Plan::Apply(Box::new(Apply { input: diverted, operator, needs, later_rounds: None }));
     }
     Plan::Union(vec![own, diverted])
 }

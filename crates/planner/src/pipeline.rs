@@ -148,7 +148,8 @@ impl Pipeline {
 
     /// Whether its slices, one after another, yield all rows in the order of a series, a sort or a window.
     pub fn is_ordered(&self) -> bool {
-        self.cut == Cut::Rows || self.cut == Cut::Keys && self.path.is_empty() && self.fanouts.is_empty()
+        self.cut == Cut::Rows
+            || self.cut == Cut::Keys && self.path.is_empty() && self.fanouts.is_empty()
     }
 
     /// Whether one bucket has much of its source.

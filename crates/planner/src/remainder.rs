@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::mem::take;
 
 use pivotwell_protocol::{
-    BucketRange, ColumnId, Error, ExchangeId, JoinKind, Operator, Side, SqlState, StageId, Strategy, Value,
+    BucketRange, ColumnId, Error, ExchangeId, JoinKind, Operator, Side, SqlState, StageId,
+    Strategy, Value,
 };
 
 use crate::estimates::restricted;

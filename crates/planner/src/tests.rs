@@ -43,7 +43,12 @@ fn star(tables: &[Declared]) -> Query {
     };
     let mut scan = |(name, catalog, truth): Declared, fields: &[ColumnId]| {
         let files = TableSnapshot::of_listing(&[file_of(truth)]);
-        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files, sorted_by: None });
+        listed.push(Table {
+            name: name.into(),
+            catalog_rows: Rows(catalog),
+            files,
+            sorted_by: None,
+        });
         let (table, fields) =
             (TableId(listed.len() as u32 - 1), fields.iter().copied().enumerate().collect());
         Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 }

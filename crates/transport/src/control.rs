@@ -359,10 +359,11 @@ mod tests {
         let (address, mut links) = coordinator().await;
         let beat = Report::Heartbeat(Heartbeat::default());
         let reports = stream::iter([beat.clone()]).chain(stream::pending());
-        let mut orders = join(&address, hello(version()), &Allegiance::default(), reports, peers(), || false)
-            .await
-            .unwrap()
-            .1;
+        let mut orders =
+            join(&address, hello(version()), &Allegiance::default(), reports, peers(), || false)
+                .await
+                .unwrap()
+                .1;
 
         let mut link = links.recv().await.unwrap();
         assert_eq!(link.hello, hello(version()));
@@ -405,11 +406,17 @@ mod tests {
     #[tokio::test]
     async fn a_worker_of_another_version_is_told_both_versions() {
         let (address, mut links) = coordinator().await;
-        let refusal =
-            join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending(), peers(), || false)
-                .await
-                .err()
-                .unwrap();
+        let refusal = join(
+            &address,
+            hello("0.0.0-old"),
+            &Allegiance::default(),
+            stream::pending(),
+            peers(),
+            || false,
+        )
+        .await
+        .err()
+        .unwrap();
         assert_eq!(refusal.state, SqlState::PROTOCOL_VIOLATION);
         assert!(refusal.message.contains(version()) && refusal.message.contains("0.0.0-old"));
         assert!(links.try_recv().is_err());

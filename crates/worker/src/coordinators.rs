@@ -218,8 +218,14 @@ async fn join(
     let (own, draining) = (node.clone(), draining.clone());
     let is_needed_elsewhere =
         move || draining.is_cancelled() || own.coordinators.state.lock().joined.len() > 1;
-    let joining =
-        control::join(address, node.hello.clone(), &allegiance, reports, node.peers.clone(), is_needed_elsewhere);
+    let joining = control::join(
+        address,
+        node.hello.clone(),
+        &allegiance,
+        reports,
+        node.peers.clone(),
+        is_needed_elsewhere,
+    );
     let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
     let (host, orders) =
         tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent)?;

@@ -338,7 +338,11 @@ async fn sec9_a_query_whose_manifests_outgrow_the_worker_is_evicted() {
     let outputs = vec![OutputLocation { attempt: AttemptId(0), holder: 0, rows: Rows(0) }; 1 << 16];
     for exchange in (0..110).map(ExchangeId) {
         let manifest = Manifest { exchange, holders: vec![], outputs: outputs.clone(), only: None };
-        coordinator.order(Order::Seal { query: QUERY, manifest: Arc::new(manifest) });
+        coordinator.order(Order::Seal {
+            query: QUERY,
+            manifest: Arc::new(manifest),
+            route: Vec::new(),
+        });
     }
     // Orders are obeyed in turn, so every later heartbeat knows of all manifests.
     coordinator.run(0, series(BUILD, Vec::new(), Layout::Discarded), 1);

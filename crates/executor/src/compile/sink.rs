@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use pivotwell_exchange::{OutputStore, OutputWriter};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_protocol::{
-    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Output, QueryId, Rows,
-    Sink, StepPositions, Task,
+    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Output, QueryId,
+    Rows, Sink, StepPositions, Task,
 };
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::meter::Meter;

@@ -28,8 +28,17 @@ pub(super) fn if_asked(rows: Plan, sink: &Sink, task_env: &TaskEnv) -> Result<(P
     let exec = StreamExec::new("WriteExec", rows, move |batches, context| {
         let (schema, destination, result) = (schema.clone(), destination.clone(), result.clone());
         let reports = result.clone();
-        let write =
-            |rows| write_files(rows, schema, refuses_nul, destination, crate::print::print, result, context);
+        let write = |rows| {
+            write_files(
+                rows,
+                schema,
+                refuses_nul,
+                destination,
+                crate::print::print,
+                result,
+                context,
+            )
+        };
         match changes {
             Some(columns) => super::changes::divide(batches, columns, reports, write),
             None => write(batches).into_stream().boxed(),

@@ -137,7 +137,10 @@ impl Slicer<'_> {
         }
         // A slice that becomes a file holds only one row group at a time.
         let largest = LARGEST_SCAN_SLICE.0 as f64 * self.file_growth();
-        count.max((extent.decoded_size.0 as f64 / largest) as usize).max(self.fewest_pages(rows)).max(1)
+        count
+            .max((extent.decoded_size.0 as f64 / largest) as usize)
+            .max(self.fewest_pages(rows))
+            .max(1)
     }
 }
 

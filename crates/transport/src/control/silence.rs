@@ -69,7 +69,11 @@ mod tests {
         until_any_answers(&address, || true).await;
         let mut waiting = Box::pin(until_any_answers(&address, || false));
         assert!(timeout(FOR_THE_OLD_CONNECTION + BETWEEN_PROBES, &mut waiting).await.is_err());
-        tokio::spawn(socket::serve(listener, crate::flight::forwarding(), usize::MAX));
+        tokio::spawn(socket::serve(
+            listener,
+            crate::flight::forwarding(Default::default()),
+            usize::MAX,
+        ));
         timeout(PING_TIMEOUT, waiting).await.unwrap();
     }
 }

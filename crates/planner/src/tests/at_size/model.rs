@@ -95,7 +95,7 @@ impl Model {
                 distinct_limit: Some(target.rows * stretch),
                 null_share: 1.0 - present,
                 zone: Some(ZoneKey(zone as _)),
-                row_positions: None,
+                ..Column::default()
             }
         };
         let (mut ids, mut spans, mut payloads, mut root) = (vec![], BTreeMap::new(), vec![], None);
@@ -136,11 +136,15 @@ impl Model {
             name: table.name.into(),
             catalog_rows: Rows(rows.max(1.0) as u64),
             files: files.clone(),
+            sorted_by: None,
         });
         let aggregate = Aggregate { keys: payloads.clone(), sets: None, calls: Vec::new() };
         let root = Relation::Aggregate { input: Box::new(root.unwrap()), aggregate };
-        let (tables, shared) = (tables.collect(), Vec::new());
-        (Query { root, output: payloads, columns, exprs, tables, shared, filing: None }, spans)
+        let (tables, shared, audits) = (tables.collect(), Vec::new(), Vec::new());
+        (
+            Query { root, output: payloads, columns, exprs, tables, shared, audits, filing: None },
+            spans,
+        )
     }
 
     /// The rows of the join of these tables, if their filters are independent.

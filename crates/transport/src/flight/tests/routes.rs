@@ -149,8 +149,14 @@ async fn a_long_manifest_comes_in_its_turn_from_an_ancestor_or_else_from_the_coo
             zone: None,
         };
         let (allegiance, client) = (control::Allegiance::default(), peers[0].client.clone());
-        let joined =
-            control::join(&coordinator, hello, &allegiance, futures::stream::pending(), client);
+        let joined = control::join(
+            &coordinator,
+            hello,
+            &allegiance,
+            futures::stream::pending(),
+            client,
+            || false,
+        );
         let (mut orders, worker) = (joined.await.unwrap().1, links.recv().await.unwrap());
 
         let output = |at| OutputLocation { attempt: AttemptId(at), holder: 0, rows: Rows(number) };
