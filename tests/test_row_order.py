@@ -143,3 +143,78 @@ def test_sql19_a_series_keeps_its_order_past_a_window_of_all_rows(agree, last, e
 )
 def test_sql20_values_of_a_rows_columns_keep_their_order(agree, sql):
     agree(sql.format("t, LATERAL (VALUES (b), (1), (2), (c)) v (x) WHERE id = 1"))
+
+
+#: The nearest `k` at or below each `n`, and the way to it that PostgreSQL knows.
+NEAREST = "(SELECT k FROM {v} WHERE k <= n ORDER BY k DESC LIMIT 1)"
+LOOKUPS = {
+    "first row": [f"SELECT n, {NEAREST} AS k FROM r"] * 2,
+    "max": ["SELECT n, (SELECT max(k) FROM {v} WHERE k <= n) AS k FROM r"] * 2,
+    "lateral": [f"SELECT n, k FROM r, LATERAL {NEAREST} s"] * 2,
+    "asof": [
+        "SELECT n, k FROM r ASOF JOIN {v} ON k <= n",
+        f"SELECT n, k FROM r, LATERAL {NEAREST} s",
+    ],
+    "asof left": [
+        "SELECT n, k FROM r ASOF LEFT JOIN {v} ON k < n",
+        f"SELECT n, k FROM r LEFT JOIN LATERAL {NEAREST.replace('<=', '<')} s ON true",
+    ],
+}
+ORDERED = {
+    "rounds on workers": COUNTING.format(SEEDS[0], "WHERE n < 12"),
+    "rounds": COUNTING.format(SEEDS[1], "WHERE n < 12"),
+    "series": "WITH r AS NOT MATERIALIZED (SELECT n FROM generate_series(12, 1, -1) g(n)) ",
+    "array": "WITH r AS NOT MATERIALIZED (SELECT n FROM unnest(ARRAY[4, 9, 1, 12, 3, 7]) g(n)) ",
+}
+
+
+def agree_as(ours, referee, sql: str, for_postgres: str) -> None:
+    expected = outcome(referee, for_postgres.format(v=KEPT))
+    assert isinstance(expected, list) and expected
+    for chaos in range(3):
+        assert (
+            outcome(ours, f"SET pivotwell.pivot_chaos = {chaos}; {sql.format(v=KEPT)}") == expected
+        )
+
+
+@pytest.mark.parametrize("source", ORDERED.values(), ids=ORDERED)
+@pytest.mark.parametrize("lookup", LOOKUPS.values(), ids=LOOKUPS)
+def test_a_lookup_keeps_the_order_of_its_outer_rows(ours, referee, source, lookup):
+    readers = [
+        "SELECT array_agg(n * 100 + coalesce(k, 0)) FROM (%s) q",
+        "SELECT n, k, row_number() OVER () FROM (%s) q ORDER BY 3",
+        "%s",
+        "%s LIMIT 4 OFFSET 1",
+    ]
+    for reader in readers:
+        agree_as(ours, referee, *(source + reader % sql for sql in lookup))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("lookup", LOOKUPS.values(), ids=LOOKUPS)
+def test_a_limit_ends_an_endless_recursion_past_a_lookup(ours, referee, seed, lookup):
+    start = f"SET statement_timeout = '60s'; {COUNTING.format(seed, '')}"
+    agree_as(ours, referee, *(f"{start} {sql} LIMIT 7" for sql in lookup))
+
+
+@pytest.mark.parametrize("source", ORDERED.values(), ids=ORDERED)
+def test_pivot_collects_in_the_order_of_its_rows(ours, referee, source):
+    rows = "(SELECT n, n % 2 AS odd, n % 3 AS third FROM r) s"
+    each = ", ".join(f"array_agg(n) FILTER (WHERE odd = {odd})" for odd in (0, 1))
+    agree_as(
+        ours,
+        referee,
+        f"{source} SELECT * FROM {rows} PIVOT (array_agg(n) FOR odd IN (0, 1)) ORDER BY 1",
+        f"{source} SELECT third, {each} FROM {rows} GROUP BY 1 ORDER BY 1",
+    )
+
+
+@pytest.mark.parametrize("source", ORDERED.values(), ids=ORDERED)
+@pytest.mark.parametrize("reader", ["SELECT c, x FROM", "SELECT array_agg(x) FROM"])
+def test_unpivot_yields_the_columns_of_each_row_in_turn(ours, referee, source, reader):
+    agree_as(
+        ours,
+        referee,
+        f"{source} {reader} (SELECT n AS b, -n AS a FROM r) s UNPIVOT (x FOR c IN (b, a))",
+        f"{source} {reader} r, LATERAL (VALUES ('b', n), ('a', -n)) p (c, x)",
+    )

@@ -8,7 +8,7 @@ use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::MemTable;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::collect;
 use datafusion::prelude::SessionContext;
 use pivotwell_protocol::{Result, SqlState};
@@ -188,4 +188,59 @@ async fn huge_statements_are_refused_and_long_ones_are_not() {
     }
     let alternatives: String = (2..1_000).map(|n| format!(" OR (k = {n} AND v = {n})")).collect();
     assert_eq!(run(&format!("SELECT v FROM a WHERE v = 4{alternatives}")).await.unwrap(), ["4"]);
+}
+
+#[tokio::test]
+async fn tests_of_json_keys_bind_as_concatenation_does() {
+    let sql = r#"SELECT '{"a": {"b": 1}}'::jsonb -> 'a' ? 'b' = true, NOT '{"a": 1}'::jsonb ?| ARRAY['x', 'a'],
+        '{"a": 1}'::jsonb || '{"b": 2}' ?& ARRAY['a', 'b'] AND true"#;
+    assert_eq!(run(sql).await.unwrap(), ["true,false,true"]);
+}
+
+/// These fail for no ordinary row, but nothing has shown them to have a value for every one.
+#[tokio::test]
+async fn a_hiding_view_trusts_neither_overlaps_nor_lookups() {
+    use crate::effects::{can_ever_fail, is_fallible};
+    for (sql, function) in [
+        ("SELECT ARRAY[k] && ARRAY[v] FROM a", "array_overlaps"),
+        ("SELECT (SELECT max(b.v) FROM b WHERE b.v < a.v) FROM a", "__first_match_by"),
+    ] {
+        let mut calls = 0;
+        let check = |node: &LogicalPlan| {
+            let input = crate::input_schema(node)?;
+            for expr in node.expressions() {
+                expr.apply(|part| {
+                    if matches!(part, Expr::ScalarFunction(call) if call.name() == function) {
+                        assert!(can_ever_fail(part, &input) && !is_fallible(part, &input), "{sql}");
+                        calls += 1;
+                    }
+                    Ok(TreeNodeRecursion::Continue)
+                })?;
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        optimized(sql).await.unwrap().apply(check).unwrap();
+        assert_eq!(calls, 1, "{sql}");
+    }
+}
+
+/// The last item takes its outer values from a copy of the lookup before it, whose matches tie.
+#[tokio::test]
+async fn a_lookup_whose_row_another_subquery_reads_is_made_once() {
+    let sql = "SELECT * FROM a,
+        LATERAL (SELECT count(*) AS n FROM b WHERE b.v < a.v) earlier
+        LEFT JOIN LATERAL (SELECT b.v FROM b WHERE b.v <> a.v ORDER BY b.k LIMIT 1) tied ON true,
+        LATERAL (SELECT count(*) AS m FROM b WHERE b.v < tied.v) later";
+    let (mut shared, mut apart) = (0, 0);
+    let is_lookup = |node: &LogicalPlan| matches!(node, LogicalPlan::Join(join) if crate::functions::first_match::keeps_first_match(join));
+    let count = |node: &LogicalPlan| {
+        if crate::computed_once(node).is_some() {
+            shared += usize::from(crate::algebra::any_node(node, is_lookup));
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        apart += usize::from(is_lookup(node));
+        Ok(TreeNodeRecursion::Continue)
+    };
+    optimized(sql).await.unwrap().apply(count).unwrap();
+    assert_eq!((shared, apart), (2, 0));
 }

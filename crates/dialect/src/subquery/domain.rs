@@ -13,6 +13,7 @@ use pivotwell_visit::TreeNode;
 use super::{Unnester, is_domain};
 use crate::algebra::{any_node, filter, join, mentions, project};
 use crate::effects::{has_volatile_function, is_fallible};
+use crate::functions::first_match::keeps_first_match;
 use crate::typing::input_schema;
 use crate::with::{changes_each_round, may_be_correlated};
 
@@ -70,6 +71,10 @@ impl Unnester {
                     || may_add_rows && any_node(&both.right, is_domain);
                 if can_go && !is_read {
                     return self.pruned(&both.left, read, may_add_rows);
+                }
+                // Each copy of a lookup could keep another of several matches that tie.
+                if keeps_first_match(both) {
+                    return Ok(self.read_twice(rows));
                 }
                 read.extend(both.filter.iter().flat_map(Expr::column_refs).cloned());
                 let left = self.pruned(&both.left, read, may_add_below)?;

@@ -3,7 +3,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::scan::Cast;
+use crate::scan::{Cast, Rules};
 use crate::storage::to_error;
 use pivotwell_runtime::batch::cast_strictly;
 
@@ -68,4 +68,27 @@ async fn a_bad_record_is_named_by_its_first_line() {
         let decoded = decode([start, last].concat(), &Csv::default(), schema.clone()).await;
         assert_eq!(decoded.unwrap_err().message, format!("line 4 of f.csv: {complaint}"));
     }
+}
+
+#[tokio::test]
+async fn no_rule_of_a_load_stays_on_its_columns() {
+    let rules = Rules { forces_null: true, forces_not_null: true, ..Rules::default() };
+    let bare = Field::new("s", DataType::Utf8View, true);
+    let schema = Arc::new(Schema::new(vec![rules.on(&bare)]));
+    assert_eq!(Rules::left_out(&schema).field(0), &bare);
+    let batch = decode(b"\n".into(), &Csv::default(), schema).await.unwrap();
+    assert_eq!(batch.column(0).null_count(), 0);
+}
+
+#[tokio::test]
+async fn a_date_that_stays_text_is_checked_in_the_order_of_its_load() {
+    let rules = Rules { stays_text: true, ..Rules::default() };
+    let schema = Arc::new(Schema::new(vec![rules.on(&Field::new("d", DataType::Date32, true))]));
+    let text = b"01/02/2026\n25/01/2026\n";
+    let day_first = Csv { day_first: true, ..Csv::default() };
+    let batch = decode(text.into(), &day_first, schema.clone()).await.unwrap();
+    assert_eq!(batch.column(0).as_ref(), &StringViewArray::from(vec!["01/02/2026", "25/01/2026"]));
+    let error = decode(text.into(), &Csv::default(), schema).await.unwrap_err();
+    assert_eq!(error.state, SqlState::DATETIME_FIELD_OVERFLOW);
+    assert!(error.message.starts_with("line 2 of f.csv"), "{error}");
 }

@@ -1,4 +1,5 @@
 mod filters;
+mod folders;
 mod lake;
 
 use std::os::unix::fs::MetadataExt;
