@@ -516,3 +516,41 @@ fn sec9_an_endless_recursion_fails_before_its_stages_fill_the_coordinator() {
     let error = std::panic::catch_unwind(run).unwrap_err().downcast::<String>().unwrap();
     assert!(error.contains("a recursion has not ended after"), "{error}");
 }
+
+/// The stage that yields the answer to a plain scan of these `files`, with rows of this `width`.
+fn answer_of_scan(files: TableSnapshot, is_series: bool, width: f64) -> Stage {
+    let rows = files.files().summary().rows.0;
+    let tables = [("series", rows, rows), ("unread", 1, 1)];
+    let mut query = star(&tables);
+    let Relation::Join { left, .. } = query.root else { panic!() };
+    query.root = *left;
+    query.columns[0].width = width;
+    let key =
+        pivotwell_protocol::SortKey { column: ColumnId(0), descending: false, nulls_first: false };
+    (query.tables[0].files, query.tables[0].sorted_by) = (files, is_series.then_some(key));
+    Story::of(query, &tables, Settings::default()).stages.pop().unwrap()
+}
+
+#[test]
+fn the_slices_of_a_series_follow_each_other() {
+    for rows in [1, 3_000_000, 5_000_000_000] {
+        let series = TableSnapshot::of_computed(Rows(rows), Bytes(rows * 8));
+        let stage = answer_of_scan(series, true, 8.0);
+        assert!(stage.uncut() == 0 && (stage.ordered || stage.slices.len() == 1));
+        assert_eq!(stage.slices.len() > 1, rows > 1);
+        let ranges = stage.slices.iter().flat_map(|slice| slice.positions.ranges());
+        let end = ranges.fold(0, |next, range| {
+            assert_eq!(range.start, next);
+            range.end
+        });
+        assert_eq!(end, rows);
+    }
+}
+
+#[test]
+fn run2_a_slice_of_a_wide_answer_is_at_most_a_page() {
+    let (rows, width) = (200_000, 100_000.0);
+    let stage = answer_of_scan(TableSnapshot::of_listing(&[file_of(rows)]), false, width);
+    let longest = stage.slices.iter().map(|slice| slice.positions.len()).max().unwrap();
+    assert!(longest as f64 * width < 1.05 * Bytes::mib(64).0 as f64, "one has {longest} rows");
+}
