@@ -53,6 +53,7 @@ pub(crate) fn note_giving_way() {
 pub struct Meter {
     steps: Box<[Step]>,
     made: Instant,
+    clocks: Clocks,
     current: AtomicUsize,
     /// The innermost step that had to wait in the last turn.
     waiting: AtomicUsize,
@@ -70,6 +71,12 @@ pub struct Meter {
     busy: AtomicU64,
     scanned: AtomicU64,
     restarted: AtomicU64,
+}
+
+/// The system's, except in tests.
+struct Clocks {
+    wall_since: fn(&Instant) -> Duration,
+    processor: fn() -> Duration,
 }
 
 #[derive(Default)]
@@ -98,6 +105,7 @@ impl Meter {
         Self {
             steps: (0..=last_step).map(|_| Step::default()).collect(),
             made: Instant::now(),
+            clocks: Clocks { wall_since: Instant::elapsed, processor: thread_time },
             current: last_step.into(),
             waiting: NO_STEP.into(),
             switched_at: 0.into(),
@@ -177,14 +185,22 @@ impl Meter {
         }
     }
 
+    fn wall_now(&self) -> u64 {
+        (self.clocks.wall_since)(&self.made).as_nanos() as u64
+    }
+
+    fn processor_now(&self) -> u64 {
+        (self.clocks.processor)().as_nanos() as u64
+    }
+
     fn begin_turn(&self) -> InTurn<'_> {
-        let now = self.made.elapsed().as_nanos() as u64;
+        let now = self.wall_now();
         if let Some(step) = self.steps.get(self.waiting.swap(NO_STEP, Relaxed)) {
             step.time.fetch_add(now.saturating_sub(self.switched_at.load(Relaxed)), Relaxed);
         }
         self.switched_at.store(now, Relaxed);
         self.settled_at.store(now, Relaxed);
-        self.settled_cpu.store(thread_time().as_nanos() as u64, Relaxed);
+        self.settled_cpu.store(self.processor_now(), Relaxed);
         SCANNED.set(0);
         GAVE_WAY.set(false);
         InTurn(self)
@@ -207,7 +223,7 @@ impl Meter {
     fn clock(&self) -> u64 {
         let (step, since) =
             (&self.steps[self.current.load(Relaxed)], self.switched_at.load(Relaxed));
-        let now = since.max(self.made.elapsed().as_nanos() as u64);
+        let now = since.max(self.wall_now());
         self.switched_at.store(now, Relaxed);
         add(&step.unsettled, now - since);
         let (spilled, seen) = (self.spilled.load(Relaxed), self.spilled_seen.load(Relaxed));
@@ -219,7 +235,7 @@ impl Meter {
     }
 
     fn settle(&self, now: u64) {
-        let cpu_now = thread_time().as_nanos() as u64;
+        let cpu_now = self.processor_now();
         let cpu = cpu_now.saturating_sub(self.settled_cpu.swap(cpu_now, Relaxed));
         let wall = now - self.settled_at.swap(now, Relaxed);
         let cpu_share = cpu as f64 / wall.max(1) as f64;
@@ -256,51 +272,98 @@ impl Drop for InTurn<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::task::{Context, Waker};
+
     use super::*;
 
     const MILLISECOND: Duration = Duration::from_millis(1);
 
-    fn compute(time: Duration) {
-        let until = thread_time() + time;
-        while thread_time() < until {}
+    thread_local! {
+        static WALL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+        static PROCESSOR: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+        static BETWEEN_TURNS: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     }
 
-    /// The bounds are on processor time, or are lower bounds, so a busy machine does not move them.
-    #[tokio::test]
-    async fn each_step_gets_its_own_computing_waiting_and_spill() {
+    fn on_given_clocks(last_step: usize, spilled: Arc<AtomicU64>) -> Meter {
+        let clocks = Clocks { wall_since: |_| WALL.get(), processor: || PROCESSOR.get() };
+        Meter { clocks, ..Meter::new(last_step, spilled) }
+    }
+
+    fn advance(wall: Duration, processor: Duration) {
+        WALL.set(WALL.get() + wall);
+        PROCESSOR.set(PROCESSOR.get() + processor);
+    }
+
+    fn compute(time: Duration) {
+        advance(time, time);
+    }
+
+    /// Ends the turn. Meanwhile the thread computes for another attempt.
+    async fn wait(time: Duration) {
+        BETWEEN_TURNS.set(time);
+        let is_over = || BETWEEN_TURNS.get().is_zero();
+        std::future::poll_fn(|_| if is_over() { Poll::Ready(()) } else { Poll::Pending }).await
+    }
+
+    fn run(meter: &Meter, work: impl Future<Output = ()>) {
+        let mut work = pin!(meter.run(work));
+        while work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            compute(BETWEEN_TURNS.take());
+        }
+    }
+
+    #[test]
+    fn each_step_gets_its_own_computing_waiting_and_spill() {
         let spilled = Arc::new(AtomicU64::new(0));
-        let meter = Meter::new(3, spilled.clone());
+        let meter = on_given_clocks(3, spilled.clone());
         let work = async {
             meter.during(0, async { compute(40 * MILLISECOND) }).await;
-            meter.during(1, tokio::time::sleep(30 * MILLISECOND)).await;
-            meter.during(1, async { std::thread::sleep(30 * MILLISECOND) }).await;
+            meter.during(1, wait(30 * MILLISECOND)).await;
+            meter.during(1, async { advance(30 * MILLISECOND, Duration::ZERO) }).await;
             spilled.store(7, Relaxed);
             note_scanned(9);
             compute(10 * MILLISECOND);
         };
-        meter.run(meter.during(2, work)).await;
-        let AttemptUsage { steps, scanned, .. } = meter.report();
-        let tens = steps.iter().map(|it| (it.cpu.as_secs_f64() * 100.0).round() as u32);
-        assert_eq!(tens.collect::<Vec<_>>(), [4, 0, 1, 0]);
-        assert!(steps[1].time >= 59 * MILLISECOND);
-        assert_eq!((steps[2].spilled, scanned), (Bytes(7), Bytes(9)));
+        run(&meter, meter.during(2, work));
+        let AttemptUsage { steps, scanned, busy, .. } = meter.report();
+        let times: Vec<_> = steps.iter().map(|it| (it.time, it.cpu)).collect();
+        let expected = [(40, 40), (60, 0), (10, 10), (0, 0)];
+        assert_eq!(times, expected.map(|(time, cpu)| (time * MILLISECOND, cpu * MILLISECOND)));
+        assert_eq!((steps[2].spilled, scanned, busy), (Bytes(7), Bytes(9), 80 * MILLISECOND));
         assert_eq!(meter.report().steps, [StepUsage::default(); 4]);
     }
 
-    #[tokio::test]
-    async fn a_restart_forgets_the_rows_and_keeps_the_time() {
-        let meter = Meter::new(1, Arc::default());
+    /// The thread has half a core, and changes its step more often than the clock is read.
+    #[test]
+    fn short_steps_share_all_processor_time_by_their_wall_time() {
+        let meter = on_given_clocks(2, Arc::default());
+        let work = async {
+            for _ in 0..1000 {
+                for (step, micros) in [(0, 30), (1, 10)] {
+                    let _step = meter.enter(step);
+                    advance(Duration::from_micros(2 * micros), Duration::from_micros(micros));
+                }
+            }
+        };
+        run(&meter, work);
+        let cpu: Vec<_> = meter.report().steps.iter().map(|it| it.cpu).collect();
+        assert_eq!(cpu, [30 * MILLISECOND, 10 * MILLISECOND, Duration::ZERO]);
+    }
+
+    #[test]
+    fn a_restart_forgets_the_rows_and_keeps_the_time() {
+        let meter = on_given_clocks(1, Arc::default());
         let size = Size { rows: Rows(5), bytes: Bytes(40) };
         let work = async {
             meter.add_output(0, size);
             compute(20 * MILLISECOND);
             meter.restart();
             meter.add_output(0, size);
-            compute(20 * MILLISECOND);
+            compute(30 * MILLISECOND);
         };
-        meter.run(work).await;
+        run(&meter, work);
         let AttemptUsage { steps, restarted, .. } = meter.report();
         assert_eq!(steps[0].output, size);
-        assert!(restarted >= 20 * MILLISECOND && steps[1].cpu >= restarted + 19 * MILLISECOND);
+        assert_eq!((restarted, steps[1].cpu), (20 * MILLISECOND, 50 * MILLISECOND));
     }
 }
