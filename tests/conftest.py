@@ -15,21 +15,37 @@ from harness.statistics import Lie
 TABLES = Path(__file__).parent / "tables"
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def load(tmp_path_factory) -> Iterator[Callable[..., Database]]:
-    """Gives a data set, with true statistics or a lie, on four workers that later tests use too."""
-    databases: dict[DataSet, Database] = {}
-    with contextlib.ExitStack() as stack:
+    """Gives a data set, with true statistics or a lie, on four workers that later tests use too.
 
-        def load(data: DataSet, lie: Lie | None = None) -> Database:
-            if data not in databases or databases[data].client.connection.closed:
-                allow = [data.folder, tmp_path_factory.getbasetemp()]
-                cluster = stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"), allow))
-                databases[data] = stack.enter_context(Database(cluster, data))
-            databases[data].set_statistics(lie)
-            return databases[data]
+    An idle cluster takes a twentieth of a core, so only the latest two of a module keep running.
+    """
+    loaded: dict[DataSet, tuple[Database, contextlib.ExitStack]] = {}
 
-        yield load
+    def start(data: DataSet) -> tuple[Database, contextlib.ExitStack]:
+        allow = [data.folder, tmp_path_factory.getbasetemp()]
+        with contextlib.ExitStack() as stack:
+            cluster = stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"), allow))
+            return stack.enter_context(Database(cluster, data)), stack.pop_all()
+
+    def close(data: DataSet) -> None:
+        loaded.pop(data)[1].close()
+
+    def load(data: DataSet, lie: Lie | None = None) -> Database:
+        if data in loaded and loaded[data][0].client.connection.closed:
+            close(data)
+        loaded[data] = loaded.pop(data, None) or start(data)
+        if len(loaded) > 2:
+            close(next(iter(loaded)))
+        database, _ = loaded[data]
+        database.set_statistics(lie)
+        return database
+
+    yield load
+    with contextlib.ExitStack() as closing:
+        for _, stack in loaded.values():
+            closing.push(stack)
 
 
 @pytest.fixture

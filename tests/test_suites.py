@@ -17,15 +17,17 @@ CONDITIONS = {
     "chaos": (LIES["mix_1"], [{"file_statistics": "off", "pivot_chaos": 7}]),
 }
 
-QUERIES = [
-    pytest.param(suite, sql, id=f"{suite}-{name}")
+QUERIES = {suite: datasets.queries(suite) for suite in datasets.SUITES}
+# In the order that loads each data set once, and changes its statistics least often.
+CASES = [
+    pytest.param(condition, suite, sql, id=f"{condition}-{suite}-{name}")
     for suite in datasets.SUITES
-    for name, sql in datasets.queries(suite).items()
+    for condition in CONDITIONS
+    for name, sql in QUERIES[suite].items()
 ]
 
 
-@pytest.mark.parametrize(("suite", "sql"), QUERIES)
-@pytest.mark.parametrize("condition", CONDITIONS)
+@pytest.mark.parametrize(("condition", "suite", "sql"), CASES)
 def test_answer(load, condition, suite, sql):
     lie, runs = CONDITIONS[condition]
     database = load(datasets.dataset(suite, SCALES[suite]), lie)

@@ -376,7 +376,8 @@ def stands_above(plan: list[str], upper: str, lower: str) -> bool:
     return False
 
 
-def test_a15_every_change_of_the_join_order_is_logged(tmp_path):
+@pytest.mark.parametrize("first_seed", range(1, 700, 100))
+def test_a15_every_change_of_the_join_order_is_logged(tmp_path, first_seed):
     """As written, j2 is above j1. About one seed in fifty turns them round and logs nothing."""
     sql = """
         EXPLAIN ANALYZE SELECT count(*)
@@ -388,7 +389,7 @@ def test_a15_every_change_of_the_join_order_is_logged(tmp_path):
         "c": "SELECT i % 900 AS m FROM range(3000) t(i)",
     }
     with running(tmp_path, **tables) as (_, client):
-        for seed in range(1, 700):
+        for seed in range(first_seed, min(first_seed + 100, 700)):
             plan = [
                 line for (line,) in client.run(sql, pivot_chaos=seed, join_order="written").rows
             ]

@@ -1,4 +1,4 @@
-"""One S3 server, one Iceberg catalog and one cluster for the tests of each pytest process."""
+"""One S3 server and one Iceberg catalog for each pytest process, and a cluster for each module."""
 
 import contextlib
 import struct
@@ -39,7 +39,7 @@ def lake(tmp_path_factory) -> Iterator[Lake]:
         yield Lake(store, catalog, tmp_path_factory.getbasetemp())
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(lake, tmp_path_factory) -> Iterator[Cluster]:
     with lake.new_cluster(tmp_path_factory.mktemp("cluster"), workers=3) as cluster:
         yield cluster
