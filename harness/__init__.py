@@ -9,4 +9,5 @@ oracle      DuckDB, set to PostgreSQL's meaning
 answers     whether rows are a right answer
 database    a data set loaded into a cluster and into the oracle
 scenes      tables made of queries, and things that happen while a statement runs
+suite       what `scripts/test` runs, and its cache
 """
