@@ -11,6 +11,7 @@ import statistics
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from harness import datasets, paths
 from harness.client import Result
@@ -18,6 +19,7 @@ from harness.cluster import Cluster
 from harness.database import Database
 
 MOST_MISSED = 0.09
+_FORCED_SHUFFLE = {"join_strategy": "shuffle", "adaptive": "off"}
 #: Each spends most of its time in another kind of step.
 QUERIES = {
     "filter": "SELECT count(*) FROM scans WHERE md5(md5(note)) < '1'",
@@ -47,7 +49,7 @@ def _processor_seconds(cluster: Cluster) -> float:
 
 def measure(database: Database, name: str) -> tuple[Result, float]:
     """Runs a query, and gives the processor time that the system has counted for the workers."""
-    settings = {"join_strategy": "shuffle", "adaptive": "off"} if name == "shuffle" else {}
+    settings: dict[str, Any] = _FORCED_SHUFFLE if name == "shuffle" else {}
     before = _processor_seconds(database.cluster)
     result = database.client.run(QUERIES[name], **settings)
     return result, _processor_seconds(database.cluster) - before
