@@ -3,6 +3,7 @@
 //! A change's entry is written by the commit that makes the change, so neither exists without the
 //! other. Like the history of queries, the log is in backups and not in the workers' replicas.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use pivotwell_protocol::{Owner, Result};
 
 use crate::contents::Edit;
 use crate::{
-    Catalog, Database, DirectoryChange, Durability, GrantAction, GrantChange, QualifiedName,
+    Catalog, Contents, Database, Object, RelationKind, DirectoryChange, Durability, GrantAction, GrantChange, QualifiedName,
     Transaction, UserChange, UserOptions, is_temporary, values,
 };
 
@@ -32,6 +33,14 @@ pub struct AuditEntry {
     pub action: String,
     pub object: Option<String>,
     pub detail: Option<String>,
+}
+
+/// What the coordinator's own log says of a commit. It outlasts a loss of the catalog.
+pub enum LoggedChange {
+    /// Of `users`, or of their rights `on` something.
+    Access { statement: &'static str, users: String, on: Option<String> },
+    /// A committed table or view is taken away. If it `is_replaced`, another gets its name.
+    Removal { name: String, is_view: bool, is_replaced: bool },
 }
 
 /// A handle on the audit log. Its calls block, but for [`Self::note_login`].
@@ -124,10 +133,6 @@ impl Audit<'_> {
 
 /// Adds the entries for the `edits` of a commit. What the cluster does by itself is left out.
 pub(crate) fn save(db: &Transaction, edits: &[Edit]) -> Result<()> {
-    insert(db, &entries_of(edits))
-}
-
-pub(crate) fn entries_of(edits: &[Edit]) -> Vec<AuditEntry> {
     let (occurred_at, mut user, mut entries) = (now(), None, Vec::new());
     for edit in edits {
         if let Edit::ActAs(actor) = edit {
@@ -144,7 +149,56 @@ pub(crate) fn entries_of(edits: &[Edit]) -> Vec<AuditEntry> {
     }
     // Nobody else may learn of a session's temporary relations.
     entries.retain(|it| !it.is_about_temporary());
-    entries
+    insert(db, &entries)
+}
+
+/// Of the `edits` that lead from `before` to `after`.
+pub(crate) fn logged_changes(
+    edits: &[Edit],
+    before: &Contents,
+    after: &Contents,
+) -> Vec<LoggedChange> {
+    let mut changes = Vec::from_iter(edits.iter().flat_map(access_changes));
+    let may_remove = |edit: &Edit| {
+        edit.redefined_name().is_some()
+            || matches!(edit, Edit::Directory(DirectoryChange::DropDependents { .. }))
+    };
+    if !edits.iter().any(may_remove) {
+        return changes;
+    }
+    // A relation that has only been renamed keeps its contents.
+    let tables = BTreeSet::from_iter(after.tables.values().map(|it| it.id));
+    for relation in before.directory.relations() {
+        let is_view = match &relation.kind {
+            RelationKind::Table(id) if !tables.contains(id) => false,
+            RelationKind::View(links) if !after.views.contains_key(&links.body) => true,
+            _ => continue,
+        };
+        let name = before.directory.name_of(relation);
+        if !is_temporary(&name.schema) {
+            let is_replaced = after.directory.relation(&name).is_ok();
+            changes.push(LoggedChange::Removal { name: name.to_string(), is_view, is_replaced });
+        }
+    }
+    changes
+}
+
+fn access_changes(edit: &Edit) -> Vec<LoggedChange> {
+    let change = |(statement, object, _): Event| {
+        let (users, on) = match edit {
+            Edit::Directory(DirectoryChange::Grant(Object::Relation(name), change)) => {
+                (change.grantees.join(", "), Some(name.to_string()))
+            }
+            Edit::Directory(DirectoryChange::Grant(_, change)) => {
+                (change.grantees.join(", "), Some(object))
+            }
+            Edit::Users(UserChange::ReadAll { users, .. }) => (users.join(", "), Some("ALL".into())),
+            Edit::Users(_) | Edit::Directory(DirectoryChange::RevokeAllFrom(_)) => (object, None),
+            _ => return None,
+        };
+        Some(LoggedChange::Access { statement, users, on })
+    };
+    events(edit).into_iter().filter_map(change).collect()
 }
 
 fn insert(db: &Transaction, entries: &[AuditEntry]) -> Result<()> {

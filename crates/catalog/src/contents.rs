@@ -209,6 +209,8 @@ pub(crate) enum Edit {
     },
     /// Anything else that the edits around it rest on.
     Require(Premise),
+    /// The statement at hand does this deed, which only an administrator may.
+    RequireAdmin(&'static str),
     /// No key was in the table twice, with the rows that it had at `revision`.
     KeysChecked {
         table: Arc<Table>,
@@ -272,6 +274,7 @@ impl Edit {
                 | Self::Expect { .. }
                 | Self::MostCopies { .. }
                 | Self::Require(_)
+                | Self::RequireAdmin(_)
                 | Self::KeysChecked { .. }
         )
     }
@@ -359,6 +362,7 @@ impl Contents {
             Edit::CreateTable { table, .. } if !table.definition.is_stored() => {
                 who.require_admin("create an external table")
             }
+            Edit::RequireAdmin(deed) => who.require_admin(deed),
             // The directory checks these as it changes.
             Edit::CreateTable { .. }
             | Edit::Refill { .. }
@@ -487,6 +491,7 @@ impl Contents {
             Edit::Require(premise) => premise(self)?,
             Edit::DropView { .. }
             | Edit::Idle
+            | Edit::RequireAdmin(_)
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
             | Edit::Read { .. }

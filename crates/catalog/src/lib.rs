@@ -53,7 +53,7 @@ use pivotwell_protocol::{EpochId, Error, Result};
 use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
-pub use audit::{Audit, AuditEntry};
+pub use audit::{Audit, AuditEntry, LoggedChange};
 pub use backup::{back_up, restore};
 pub use column_types::is_equal_as_stored;
 pub use contents::{
@@ -87,7 +87,7 @@ pub use replica_records::{RecordBytes, ReplicaContents, ReplicaRecord};
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
-pub use uncommitted::{Commit, KeysInDoubt, QueryReads, Reading, Removal, Scope};
+pub use uncommitted::{Commit, KeysInDoubt, QueryReads, Reading, Scope, WholeRead};
 pub use users::{Author, PUBLIC, User, UserChange, UserOptions, Users};
 pub use views::{FullNames, Reads, View, Views};
 

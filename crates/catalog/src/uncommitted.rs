@@ -16,7 +16,7 @@ mod keys;
 mod reads;
 mod saving;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -24,10 +24,10 @@ use pivotwell_protocol::{Error, QueryId, Result, Term, WriteId};
 use pivotwell_snapshot::{RowsByFile, WrittenFile};
 
 pub use self::keys::KeysInDoubt;
-pub use self::reads::{QueryReads, Reading};
+pub use self::reads::{QueryReads, Reading, WholeRead};
 pub(crate) use self::saving::WaitingCommit;
 use crate::contents::{Contents, Edit, Meaning, Written, conflict_for, is_conflict};
-use crate::{Actor, Author, Catalog, Checked, SessionCommit, Table, UserChange};
+use crate::{Actor, Author, Catalog, Checked, LoggedChange, SessionCommit, Table};
 
 pub(crate) struct Uncommitted {
     scope: Scope,
@@ -54,14 +54,6 @@ pub enum Scope {
     Several,
     /// One change, which a handle outside any transaction makes.
     Change,
-}
-
-/// A table or a view that a transaction takes away.
-pub struct Removal {
-    pub name: String,
-    pub is_view: bool,
-    /// Another gets its name.
-    pub is_replaced: bool,
 }
 
 /// What only a commit's caller knows.
@@ -280,6 +272,12 @@ impl Catalog {
         self.edit([Edit::Idle])
     }
 
+    /// The transaction commits only if its present actor is still an administrator. The `deed`
+    /// completes "only an administrator may".
+    pub fn require_admin(&self, deed: &'static str) -> Result<()> {
+        self.edit([Edit::RequireAdmin(deed)])
+    }
+
     /// Whether it locks users out, and changes nothing else.
     pub fn only_withdraws_access(&self) -> bool {
         let Some(uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return false };
@@ -292,34 +290,11 @@ impl Catalog {
         edits().any(withdraws) && edits().all(|it| withdraws(it) || it.changes_nothing())
     }
 
-    /// What its commit will add to the audit log.
-    pub fn audit_entries(&self) -> Vec<crate::AuditEntry> {
-        self.1.as_ref().map_or_else(Vec::new, |it| crate::audit::entries_of(&it.lock().edits))
-    }
-
-    /// The committed tables and views that it drops or replaces.
-    pub fn removals(&self) -> Vec<Removal> {
+    /// What the coordinator's log is to say if it commits.
+    pub fn logged_changes(&self) -> Vec<LoggedChange> {
         let Some(uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return Vec::new() };
         let Some((before, after)) = &uncommitted.shown else { return Vec::new() };
-        let names: BTreeSet<_> =
-            uncommitted.edits.iter().filter_map(Edit::redefined_name).collect();
-        let removal = |name: &str| {
-            let (old, new) = (before.meaning(name), after.meaning(name));
-            (old != Meaning::Nothing && old != new).then(|| Removal {
-                name: name.into(),
-                is_view: matches!(old, Meaning::View(_)),
-                is_replaced: new != Meaning::Nothing,
-            })
-        };
-        names.into_iter().filter_map(removal).collect()
-    }
-
-    /// What it changes of users and rights, in order.
-    pub fn user_changes(&self) -> Vec<UserChange> {
-        let change = |edit: &Edit| if let Edit::Users(it) = edit { Some(it.clone()) } else { None };
-        self.1
-            .as_ref()
-            .map_or_else(Vec::new, |it| it.lock().edits.iter().filter_map(change).collect())
+        crate::audit::logged_changes(&uncommitted.edits, before, after)
     }
 
     /// The last that the transaction gives to `user`.

@@ -266,6 +266,25 @@ impl Query {
         true
     }
 
+    /// The tables of which no row can fail to count in its answer.
+    pub fn tables_read_whole(&self) -> Vec<&Table> {
+        let (mut relations, mut tables) = (vec![&self.root], Vec::new());
+        while let Some(relation) = relations.pop() {
+            use Relation::*;
+            match relation {
+                Scan { table, filters, .. } if filters.is_empty() => {
+                    tables.push(&self.tables[table.index()])
+                }
+                Project { input, .. } | Aggregate { input, .. } => relations.push(input),
+                Window { input, .. } | Sort { input, .. } => relations.push(input),
+                Join { kind: JoinType::Left, left, .. } => relations.push(left),
+                Union { inputs, .. } => relations.extend(inputs),
+                _ => {}
+            }
+        }
+        tables
+    }
+
     /// Whether every run of it yields the same rows, in some order.
     pub fn is_repeatable(&self) -> bool {
         let mut relations = Vec::from_iter(self.shared.iter().chain([&self.root]));

@@ -4,7 +4,9 @@
 //! outlast a rollback to a savepoint.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -16,28 +18,46 @@ use crate::{Catalog, Table, Transaction};
 /// What a query does with the rows that it reads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reading {
-    /// It tells of them in one short row, as a count does. Any later read stands in for it.
+    /// It tells of them in one short row, as a count does. A later [`WholeRead`] stands in for it, and so
+    /// does a write that reads the table.
     Summary,
     /// It may hand them out. Nothing stands in for it, since even the same text can show other rows.
     Rows,
 }
 
-/// By the table's id, the read that counts. They hold at any coordinator.
+/// By the table's id, the reads that count. They hold at any coordinator.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct QueryReads(BTreeMap<i64, QueryRead>);
+pub struct QueryReads(BTreeMap<i64, TableReads>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct QueryRead {
-    reading: Reading,
+struct TableReads {
     /// What other transactions called the table. They may give that name to another.
     name: String,
+    /// The revisions of the first [`Reading::Rows`], and of the first [`Reading::Summary`] for which
+    /// nothing has stood in.
+    rows: Option<u64>,
+    summary: Option<u64>,
+}
+
+/// A query that takes every row of some tables into its answer, once that is read to its end.
+pub struct WholeRead {
+    transaction: Weak<Mutex<Uncommitted>>,
+    tables: Vec<i64>,
     revision: u64,
 }
 
-impl QueryReads {
-    fn note(&mut self, table: i64, read: QueryRead) {
-        if self.0.get(&table).is_none_or(|counted| counted.reading == Reading::Summary) {
-            self.0.insert(table, read);
+impl WholeRead {
+    /// Its client or its file has all of the answer.
+    pub fn finish(&self) {
+        let Some(uncommitted) = self.transaction.upgrade() else { return };
+        let reads = &mut uncommitted.lock().query_reads.0;
+        for id in &self.tables {
+            let Some(name) = reads.get(id).map(|it| it.name.clone()) else { continue };
+            for (table, read) in reads.iter_mut().filter(|it| it.0 == id || it.1.name == name) {
+                if read.summary.is_some_and(|revision| revision <= self.revision) {
+                    read.summary = (table == id).then_some(self.revision);
+                }
+            }
         }
     }
 }
@@ -60,17 +80,13 @@ impl Uncommitted {
             // A write that reads the table has its own premise.
             let is_read = |it: &Edit| matches!(it, Edit::Read { table, .. } if table.id == *id);
             let is_read_by_write = self.edits.iter().any(is_read);
-            let counts = |read: &QueryRead| read.reading == Reading::Rows || !is_read_by_write;
-            let own = reads.get(id);
-            let was_another = reads.iter().any(|(table, read)| {
-                let is_of_predecessor = table != id && read.name == definition.name;
-                is_of_predecessor
-                    && (read.reading == Reading::Rows || own.is_none() && counts(read))
-            });
-            let has_other_rows = match own.filter(|read| counts(read)) {
-                Some(read) => was_another || has_rows_since(db, *id, read.revision)?,
-                None => was_another,
-            };
+            let mut has_other_rows = false;
+            for (table, read) in reads.iter().filter(|it| it.0 == id || it.1.name == definition.name) {
+                let summary = read.summary.filter(|_| !is_read_by_write);
+                if let Some(revision) = read.rows.into_iter().chain(summary).min() {
+                    has_other_rows |= table != id || has_rows_since(db, *id, revision)?;
+                }
+            }
             if has_other_rows && definition.is_stored() {
                 return Err(changed_since_read(&definition.name));
             }
@@ -104,8 +120,19 @@ impl Catalog {
                 named.or_else(|| all.values().find(|it| it.id == *id))
             });
             let name = known.map_or(definition, |it| &it.definition).name.clone();
-            uncommitted.query_reads.note(*id, QueryRead { reading, name, revision });
+            let unread = TableReads { name, rows: None, summary: None };
+            let reads = uncommitted.query_reads.0.entry(*id).or_insert(unread);
+            match reading {
+                Reading::Summary => reads.summary.get_or_insert(revision),
+                Reading::Rows => reads.rows.get_or_insert(revision),
+            };
         }
+    }
+
+    /// For a query that has been [noted](Self::note_query), and reads all rows of these `tables`.
+    pub fn whole_read(&self, tables: Vec<i64>, revision: u64) -> WholeRead {
+        let transaction = self.1.as_ref().map(Arc::downgrade).unwrap_or_default();
+        WholeRead { transaction, tables, revision }
     }
 
     pub fn query_reads(&self) -> QueryReads {

@@ -67,6 +67,11 @@ impl Command {
         }
     }
 
+    /// The words that complete "only an administrator may", if that holds for it.
+    pub(super) fn administrators_deed(&self) -> Option<&'static str> {
+        if let Audience::Administrators(deed) = self.audience() { Some(deed) } else { None }
+    }
+
     /// Whether it changes nothing beyond its own session, and writes no file.
     pub(super) fn is_for_everyone(&self) -> bool {
         self.audience() == Audience::Everyone
@@ -84,7 +89,7 @@ impl Session {
             Command::Fetch { .. } => self.interrupt.guard(self.identity_of_a_reader()).await?,
             _ => self.engine.logins.current(&self.identity).await?,
         };
-        if let Audience::Administrators(deed) = statement.command.audience() {
+        if let Some(deed) = statement.command.administrators_deed() {
             match self.actor() {
                 Actor { role: None, .. } => identity.require_admin(deed)?,
                 actor => self.principal(actor).await?.require_admin(deed)?,

@@ -112,9 +112,8 @@ impl Session {
         let outlet = self.engine.tables.outlet(&export.location)?;
         export.check_extension()?;
         let writer = self.writer(statement).await?;
-        let planned = writer
-            .plan(self.request_showing(&export.query, Vec::new(), export.csv.is_some()).lower())
-            .await;
+        let request = self.request_showing(&export.query, Vec::new(), export.csv.is_some());
+        let planned = writer.plan(request.lower(&writer.record)).await;
         let (rows, schema) = match planned.map_err(|error| export.query.locate(error)) {
             Ok(planned) => planned,
             Err(error) => return writer.run(Err(error)).await.map(|_| String::new()),

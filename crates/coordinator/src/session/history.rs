@@ -1,10 +1,10 @@
 //! A query's row in the history, from before it is planned until it ends.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use pivotwell_catalog::QueryChange;
+use pivotwell_catalog::{QueryChange, WholeRead};
 use pivotwell_protocol::{Error, Owner, QueryId, Result, Rows, SqlState, Term, Totals};
 use tokio::sync::oneshot;
 
@@ -22,6 +22,8 @@ pub struct Record {
     engine: Arc<Engine>,
     pub id: QueryId,
     pub owned: Arc<Owned>,
+    /// Set as a query is planned. It counts only if the query finishes.
+    pub whole_read: Arc<OnceLock<WholeRead>>,
     began: Instant,
     ended: bool,
 }
@@ -53,7 +55,7 @@ impl Record {
     pub fn of(engine: &Arc<Engine>, term: Term, user: String, recoverable: bool) -> Self {
         engine.metrics.queries_running.inc();
         let owned = engine.driver.terms.begin(term, user, recoverable);
-        Self { engine: engine.clone(), id: term.query, owned, began: Instant::now(), ended: false }
+        Self { engine: engine.clone(), id: term.query, owned, whole_read: Arc::default(), began: Instant::now(), ended: false }
     }
 
     /// For an export. Fails if the catalog has given it up, as after a long pause of its coordinator.
@@ -100,7 +102,10 @@ impl Record {
             }
         };
         match outcome {
-            Some(Ok(Ok(()))) => Ok(()),
+            Some(Ok(Ok(()))) => {
+                self.whole_read.get().filter(|_| error.is_none()).inspect(|it| it.finish());
+                Ok(())
+            }
             Some(Ok(Err(refusal))) => Err(owned.stopped.get().cloned().unwrap_or(refusal)),
             Some(Err(_)) => Err(Error::taken_over()),
             None => Err(engine.catalog().away()),

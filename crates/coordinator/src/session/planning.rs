@@ -1,16 +1,16 @@
 //! A session's side of a [job](super::jobs): it lends the statement a sandbox, answers its calls on a
 //! planning thread, and takes its result. Dropping any future in here kills the sandbox.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Change, FullNames, Reading, Reads};
+use pivotwell_catalog::{Change, FullNames, Reading, Reads, WholeRead};
 use pivotwell_dialect::barrier::conceal;
-use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::Tables;
 use pivotwell_sql::tables::remote::{Dependencies, Listings, SentQuery, TableServer};
@@ -48,6 +48,8 @@ pub struct Planning {
     pub snapshot: Option<Arc<Snapshot>>,
     /// And in the external ones.
     pub listings: Option<Arc<Listings>>,
+    /// See [`Record::whole_read`].
+    pub whole_read: Arc<OnceLock<WholeRead>>,
 }
 
 /// Where a query that runs in a sandbox leaves its row in the history, once it has one.
@@ -76,15 +78,6 @@ struct RowSink {
 enum Receiver {
     Client,
     File,
-}
-
-impl Receiver {
-    fn reading_of(self, lowered: &Lowered) -> Reading {
-        match self {
-            Self::Client if lowered.query.is_summary() => Reading::Summary,
-            _ => Reading::Rows,
-        }
-    }
 }
 
 enum Wanted {
@@ -167,8 +160,9 @@ impl Planning {
     }
 
     /// Starts it on the cluster.
-    pub async fn submit(self, id: QueryId) -> Result<(SchemaRef, Source)> {
-        let (engine, settings) = (self.engine.clone(), self.settings());
+    pub async fn submit(mut self, record: &Record) -> Result<(SchemaRef, Source)> {
+        self.whole_read = record.whole_read.clone();
+        let (engine, settings, id) = (self.engine.clone(), self.settings(), record.id);
         let user = self.inputs.viewer.identity.name.clone();
         engine.driver.check_room_for(&user)?;
         let (ordering, _wanted) = engine.ordering(&user);
@@ -193,7 +187,7 @@ impl Planning {
             let mut tables = TableServer::new(self.tables.clone(), reader);
             Ok(match hit.bind(&self, &mut tables).await {
                 Some((lowered, schema)) => {
-                    tables.note_query(Receiver::Client.reading_of(&lowered));
+                    self.note_query(&tables, &lowered, Receiver::Client);
                     Ok(submit(lowered, schema)?)
                 }
                 None => Err((self, submit)),
@@ -220,7 +214,8 @@ impl Planning {
     }
 
     /// A query for the cluster, whatever it reads, and its columns.
-    pub async fn lower(self) -> Result<(Lowered, SchemaRef)> {
+    pub async fn lower(mut self, record: &Record) -> Result<(Lowered, SchemaRef)> {
+        self.whole_read = record.whole_read.clone();
         self.lower_then(Receiver::File, |lowered, schema| Ok((lowered, schema))).await
     }
 
@@ -288,22 +283,30 @@ impl Planning {
         self.inputs.viewer.variables.settings.clone()
     }
 
+    /// The transaction rests on the rows that a client or a file gets.
+    fn note_query(&self, tables: &TableServer, Lowered { query, .. }: &Lowered, receiver: Receiver) {
+        let statement = &self.inputs.statement;
+        if statement.is_internal || matches!(statement.command, Command::Explain { .. }) {
+            return;
+        }
+        let is_summary = receiver == Receiver::Client && query.is_summary();
+        let reading = if is_summary { Reading::Summary } else { Reading::Rows };
+        let _ = self.whole_read.set(tables.note_query(query, reading));
+    }
+
     async fn lower_then<U: Send + 'static>(
         self,
         receiver: Receiver,
         finish: impl FnOnce(Lowered, SchemaRef) -> Result<U> + Send + 'static,
     ) -> Result<U> {
-        let (snapshot, catalog) = (self.snapshot.clone(), self.engine.catalog().clone());
-        let inputs = self.inputs.clone();
+        let (planning, catalog) = (self.clone(), self.engine.catalog().clone());
         let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
             let lowered = tables.restore(query)?;
-            let checked = snapshot.iter().try_for_each(|it| {
+            let checked = planning.snapshot.iter().try_for_each(|it| {
                 it.check(&catalog, &tables.read(), lowered.program.takes_a_sample())
             });
             checked.map_err(|it| if lowered.outline.is_some() { conceal(it, None) } else { it })?;
-            if !matches!(inputs.statement.command, Command::Explain { .. }) {
-                tables.note_query(receiver.reading_of(&lowered));
-            }
+            planning.note_query(tables, &lowered, receiver);
             finish(lowered, schema)
         };
         self.run(Task::Lower, restore).await

@@ -44,12 +44,8 @@ impl Session {
     ) -> Result<Vec<RecordBatch>> {
         let query = self.parse(sql).await?.pop();
         let mut query = query.ok_or_else(|| Error::internal("a query is empty"))?;
-        query.may_read = checked;
-        // No client gets these rows, so the transaction does not rest on them.
-        let reads = self.tables().catalog().query_reads();
-        let answer = self.query(&query, text, Vec::new()).await;
-        self.tables().catalog().set_query_reads(reads);
-        let (mut answer, mut batches) = (answer?, Vec::new());
+        (query.may_read, query.is_internal) = (checked, true);
+        let (mut answer, mut batches) = (self.query(&query, text, Vec::new()).await?, Vec::new());
         while let Some(batch) = answer.next(u64::MAX).await? {
             batches.push(batch);
         }
@@ -147,7 +143,7 @@ impl Session {
             (self.request_for_client(statement, parameters), LateRecord::default());
         let starting = async {
             match &record {
-                Some(record) => record.owned.until_cancelled(request.submit(record.id)).await,
+                Some(record) => record.owned.until_cancelled(request.submit(record)).await,
                 None => request.run_here(text, late.clone()).await,
             }
         };
@@ -234,6 +230,7 @@ impl Session {
             assignments: self.assignments.clone(),
             snapshot: self.snapshot(),
             listings: self.listings(),
+            whole_read: Arc::default(),
         }
     }
 }

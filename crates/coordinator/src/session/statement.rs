@@ -40,6 +40,8 @@ pub struct Statement {
     /// Set if its query is generated, to check the keys of the table with this id or to write it again.
     /// The query may then read that table, whatever the user's rights, and no other.
     pub(super) may_read: Option<i64>,
+    /// The session asks for its rows itself. No client gets them, so the transaction does not rest on them.
+    pub(super) is_internal: bool,
     /// Set if it inserts one row, and can be part of a [`batch`]: how many times that row is repeated.
     pub(super) batched_rows: Option<usize>,
 }
@@ -150,6 +152,7 @@ impl Statement {
             parameter_count,
             may_act,
             may_read: None,
+ is_internal: false,
             batched_rows: None,
         }
     }
@@ -178,6 +181,7 @@ impl Statement {
                 parameter_count: 0,
                 may_act: false,
                 may_read: None,
+ is_internal: false,
                 batched_rows: None,
             });
         }
@@ -192,6 +196,7 @@ impl Statement {
                 parameter_count: 0,
                 may_act: false,
                 may_read: None,
+ is_internal: false,
                 batched_rows: None,
             });
         }

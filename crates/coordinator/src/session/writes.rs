@@ -140,6 +140,10 @@ impl Session {
 
     /// `COPY table FROM`. Returns PostgreSQL's tag.
     pub(super) async fn load(&mut self, statement: &Statement) -> Result<String> {
+        if let Some(deed) = statement.command.administrators_deed() {
+            let catalog = self.tables().catalog().clone();
+            self.engine.threads.finish(async move { catalog.require_admin(deed) }).await?;
+        }
         let plan =
             |session: &Self| session.request(statement, Vec::new()).plan_write(false).boxed();
         self.stage(statement, plan).await.map(|(_, rows, _)| format!("COPY {rows}"))
@@ -161,7 +165,7 @@ impl Session {
         let planned = writer.plan(async {
             let latest = async move {
                 catalog.refresh()?;
-                Ok(AsOf { revision: catalog.revision(), views: catalog.views()? })
+                Ok(AsOf { revision: catalog.revision(), directory: catalog.directory()? })
             };
             as_of = writer.engine.threads.run(latest).await?;
             let planned = planning.await?;

@@ -15,7 +15,7 @@ use pivotwell_dialect::quote_identifier;
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 
 use super::Kind;
-use super::log::LoggedChanges;
+use super::log::log_changes;
 use super::remaking::Suspects;
 use crate::session::clustering::is_rows_sorted;
 use crate::session::merging::AUTHOR;
@@ -172,14 +172,14 @@ impl Session {
         }
         // Only a commit that is known to have failed lets the history call these rolled back.
         let writes = self.transaction.as_mut().map(|it| std::mem::take(&mut it.uncommitted.terms));
-        let logged = LoggedChanges::of(self.tables().catalog());
+        let logged = self.tables().catalog().logged_changes();
         let outcome = if has_changes { self.commit_with_all_files(term).await } else { Ok(()) };
         let state = outcome.as_ref().err().map(|error| error.state);
         self.commit_is_in_doubt = state == Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN);
         self.has_effects |= has_changes && outcome.is_ok() || self.commit_is_in_doubt;
         let has_failed = outcome.is_err() && !self.commit_is_in_doubt;
         if !has_failed {
-            logged.write(&self.identity.name, self.commit_is_in_doubt);
+            log_changes(logged, &self.identity.name, self.commit_is_in_doubt);
         }
         if let Some(transaction) = self.transaction.as_mut().filter(|_| has_failed) {
             transaction.uncommitted.terms = writes.unwrap_or_default();

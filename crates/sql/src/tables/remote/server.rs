@@ -13,11 +13,11 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
 use pivotwell_catalog::{
-    Directory, DirectoryUpdate, Layout, Reading, Statistics, Table, Views, conflict,
+    Directory, DirectoryUpdate, Layout, Reading, Statistics, Table, Views, WholeRead, conflict,
 };
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
-use pivotwell_planner::query::{ListedFile, TableSnapshot};
+use pivotwell_planner::query::{ListedFile, Query, TableSnapshot};
 use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
 
@@ -162,10 +162,13 @@ impl TableServer {
         self.pinned.iter().map(PinnedTable::table).filter(|it| it.id != NAMELESS).cloned().collect()
     }
 
-    /// Tells the transaction that a query is about to read those tables.
-    pub fn note_query(&self, reading: Reading) {
-        let tables = self.pinned.iter().map(|it| &**it.table());
-        self.tables.catalog().note_query(tables, reading, self.pinned_as_of.unwrap_or_default());
+    /// Tells the transaction that `query` is about to read those tables.
+    pub fn note_query(&self, query: &Query, reading: Reading) -> WholeRead {
+        let (catalog, revision) = (self.tables.catalog(), self.pinned_as_of.unwrap_or_default());
+        let (tables, whole) = (self.pinned.iter().map(|it| &**it.table()), query.tables_read_whole());
+        catalog.note_query(tables.clone(), reading, revision);
+        let whole = tables.filter(|table| whole.iter().any(|it| it.name == table.definition.name));
+        catalog.whole_read(whole.map(|it| it.id).collect(), revision)
     }
 
     /// The table that the statement was last given to write to.
