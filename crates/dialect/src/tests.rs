@@ -227,10 +227,10 @@ async fn a_hiding_view_trusts_neither_overlaps_nor_lookups() {
 /// The last item takes its outer values from a copy of the lookup before it, whose matches tie.
 #[tokio::test]
 async fn a_lookup_whose_row_another_subquery_reads_is_made_once() {
-    let sql = "SELECT * FROM a,
-        LATERAL (SELECT count(*) AS n FROM b WHERE b.v < a.v) earlier
-        LEFT JOIN LATERAL (SELECT b.v FROM b WHERE b.v <> a.v ORDER BY b.k LIMIT 1) tied ON true,
-        LATERAL (SELECT count(*) AS m FROM b WHERE b.v < tied.v) later";
+    let sql = "SELECT * FROM a
+        CROSS JOIN LATERAL (SELECT count(*) AS n FROM b WHERE b.v < a.v) earlier
+        LEFT JOIN LATERAL (SELECT b.v FROM b WHERE b.v <> a.v ORDER BY b.k LIMIT 1) tied ON true
+        CROSS JOIN LATERAL (SELECT count(*) AS m FROM b WHERE b.v < tied.v) later";
     let (mut shared, mut apart) = (0, 0);
     let is_lookup = |node: &LogicalPlan| matches!(node, LogicalPlan::Join(join) if crate::functions::first_match::keeps_first_match(join));
     let count = |node: &LogicalPlan| {

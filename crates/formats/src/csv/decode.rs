@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion::common::DataFusionError;
 use memchr::{memchr, memchr2, memchr3};
 use pivotwell_calendar::{Written, Zone, read_timestamp};
-use pivotwell_protocol::{Csv, Error, Failure, File, Result, SqlState, causes};
+use pivotwell_protocol::{Csv, Error, File, Result, SqlState, causes};
 
 use super::folders::check_against_folder;
 use super::infer::{Candidates, keeps};
@@ -19,7 +19,6 @@ use super::{
 };
 use crate::scan::{Cast, Rules};
 use pivotwell_runtime::batch::{batch_of, is_json};
-use pivotwell_runtime::failure::raise;
 
 const SHOWN_CHARS: usize = 60;
 /// As many as PostgreSQL's protocol can count.
@@ -397,7 +396,7 @@ fn convert(
         let values = load_zone.and_then(|zone| read_in_zone(&texts, column.data_type(), zone));
         let texts: ArrayRef = Arc::new(texts);
         let values = match values {
-            Some(values) => values.map_err(|error| raise(Failure::Query(error)))?,
+            Some(values) => values.map_err(|error| DataFusionError::External(error.into()))?,
             // `cast` reads the month first, and would refuse what the session's own cast takes.
             None if rules.stays_text && day_first && has_dates(column.data_type()) => {
                 return Ok(texts);
