@@ -39,9 +39,10 @@ fn scan(scheduler: &Scheduler, id: u64, rows: u64, fetch: Option<u64>) -> Event 
         root = Relation::Limit { input: Box::new(root), skip: 0, fetch };
     }
     let files = TableSnapshot::of_computed(Rows(rows), Bytes(rows));
-    let tables = vec![Table { name: "series".into(), catalog_rows: Rows(rows), files }];
+    let tables =
+        vec![Table { sorted_by: None, name: "series".into(), catalog_rows: Rows(rows), files }];
     let (output, columns, exprs, shared, filing) = Default::default();
-    let query = Query { root, output, columns, exprs, tables, shared, filing };
+    let query = Query { audits: Vec::new(), root, output, columns, exprs, tables, shared, filing };
     let planner = Box::new(Planner::new(query, Settings::default(), scheduler.capacity().unwrap()));
     let (user, program) = Default::default();
     Event::Submitted { query: QueryId(id), user, planner, program, recoverable: false }

@@ -346,9 +346,6 @@ impl World {
                 state.detours = workers.iter().filter_map(|it| it.parse().ok()).collect();
             }
             Order::Probe(peer) => state.doubted.extend(peer.parse::<usize>()),
-            Order::Await(holder) => {
-                self.reads.await_holder(worker, holder.parse().unwrap_or_default())
-            }
             Order::Leave { query } if state.is_open(query, worker) => state.stop_attempts(query),
             _ => {}
         }
