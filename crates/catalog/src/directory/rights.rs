@@ -130,6 +130,12 @@ impl Directory {
         Principal { role, name, is_admin, reads_all, roles, search_path, temporary_schema: None }
     }
 
+    /// The role that `who` is shown as an owner or a grantor. Only administrators learn each other's names.
+    pub fn role_shown_to(&self, who: &Principal, role: RoleId) -> RoleId {
+        let is_admin = self.users.by_id(role.0).is_some_and(|it| it.admin);
+        if is_admin && !who.acts_for(role) { RoleId::CLUSTER } else { role }
+    }
+
     /// `role`, as it would be in the session of `who`. A view's owner reads its tables so.
     pub fn principal_beside(&self, who: &Principal, role: RoleId) -> Principal {
         Principal { temporary_schema: who.temporary_schema.clone(), ..self.principal_of(role) }

@@ -44,8 +44,8 @@ pub fn grants(catalog: &Catalog, reader: &Identity) -> Result<RecordBatch> {
                         .any(|role| who.acts_for(role))
             };
             rows.extend(acl.grants().filter(is_shown).map(|grant| {
-                let [grantee, grantor] =
-                    [grant.grantee, grant.grantor].map(|it| directory.role_name(it));
+                let grantor = directory.role_shown_to(&who, grant.grantor);
+                let [grantee, grantor] = [grant.grantee, grantor].map(|it| directory.role_name(it));
                 GrantRow { relation: directory.name_of(relation), column, grant, grantee, grantor }
             }));
         }

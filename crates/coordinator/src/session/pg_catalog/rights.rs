@@ -13,10 +13,11 @@ use super::tables::{Columns, numbers, texts};
 
 pub fn namespaces(snapshot: &Snapshot) -> Columns {
     let entries = || snapshot.namespaces.values().map(|(_, entry)| entry.as_ref());
+    let owner = |role| role_oid(snapshot.directory.role_shown_to(&snapshot.who, role));
     vec![
         ("oid", numbers(snapshot.namespaces.keys().copied())),
         ("nspname", texts(snapshot.namespaces.values().map(|(name, _)| name))),
-        ("nspowner", numbers(entries().map(|it| it.map_or(OWNER, |it| role_oid(it.owner))))),
+        ("nspowner", numbers(entries().map(|it| it.map_or(OWNER, |it| owner(it.owner))))),
         (
             "nspacl",
             acls(
@@ -36,6 +37,7 @@ pub fn of_relations(snapshot: &Snapshot) -> ArrayRef {
 }
 
 /// As PostgreSQL prints them, such as `bob=r*w/ada`. An object that nobody has granted on has NULL.
+/// As in `system.grants`, what others have granted to others is left out.
 fn acls<'a>(
     snapshot: &Snapshot,
     all: impl Iterator<Item = Option<(&'a Acl, RoleId)>>,
@@ -48,11 +50,22 @@ fn acls<'a>(
             quote_name(snapshot.directory.role_name(role))
         }
     };
+    let (who, directory) = (&snapshot.who, &snapshot.directory);
     let mut lists = ListBuilder::new(StringBuilder::new());
     for object in all {
         let changed = object.filter(|(acl, owner)| **acl != Acl::of_owner(*owner, privileges));
-        lists.append_option(changed.map(|(acl, _)| {
-            let by_pair = acl.grants().into_group_map_by(|it| (it.grantee.0, it.grantor.0));
+        lists.append_option(changed.map(|(acl, owner)| {
+            let shown = acl.grants().filter(|it| {
+                it.grantee == owner
+                    || [it.grantee, it.grantor, owner].into_iter().any(|role| who.acts_for(role))
+            });
+            let by_pair = shown.into_group_map_by(|it| {
+                let grantee = match it.grantee == owner {
+                    true => directory.role_shown_to(who, owner),
+                    false => it.grantee,
+                };
+                (grantee.0, directory.role_shown_to(who, it.grantor).0)
+            });
             by_pair.into_iter().sorted().map(|((grantee, grantor), grants)| {
                 let letters = grants
                     .iter()

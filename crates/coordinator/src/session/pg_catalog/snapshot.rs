@@ -88,7 +88,7 @@ pub struct Snapshot {
     pub who: Principal,
     /// By their oids, each with its name and, unless it is built in, its entry.
     pub namespaces: BTreeMap<i32, (String, Option<SchemaEntry>)>,
-    /// By their oids, each with its name.
+    /// By their oids, each with its name: those that the user acts for, and the owners of what they see.
     pub roles: BTreeMap<i32, (String, RoleId)>,
     relation_oids: BTreeMap<RelationId, i32>,
 }
@@ -112,11 +112,11 @@ impl Snapshot {
             roles: BTreeMap::from([(OWNER, (CATALOG.to_owned(), RoleId::CLUSTER))]),
             relation_oids: BTreeMap::new(),
         };
-        let roles = directory
-            .users
-            .all()
-            .map(|it| (role_oid(RoleId(it.id)), (it.name.clone(), RoleId(it.id))));
-        snapshot.roles.extend(roles);
+        for user in directory.users.all() {
+            if snapshot.who.acts_for(RoleId(user.id)) || viewer.identity.account == Some(user.id) {
+                snapshot.add_role(RoleId(user.id));
+            }
+        }
         if snapshot.role(&viewer.identity.name).is_none() {
             snapshot.roles.insert(FIRST_OID, (viewer.identity.name.clone(), RoleId::CLUSTER));
         }
@@ -144,6 +144,7 @@ impl Snapshot {
             };
             self.namespaces.insert(oid, (schema.name.clone(), Some(schema.clone())));
             namespaces.insert(schema.id, oid);
+            self.add_role(directory.role_shown_to(&who, schema.owner));
         }
         let visible = Vec::from_iter(directory.visible(&who));
         let (outlines, bodies) =
@@ -241,12 +242,14 @@ impl Snapshot {
         let identity = id.map_or_else(|| format!("{}.{name}", namespace.1), |it| it.0.to_string());
         let oid = free_oid(&identity, &self.relations);
         self.relation_oids.extend(id.map(|id| (id, oid)));
+        let owner = entry.map(|it| self.directory.role_shown_to(&self.who, it.owner));
+        let owner = owner.map_or(OWNER, |it| self.add_role(it));
         self.relations.entry(oid).or_insert(Relation {
             id,
             namespace,
             name: name.into(),
             schema,
-            owner: entry.map_or(OWNER, |it| role_oid(it.owner)),
+            owner,
             is_view: false,
             rows: 0,
             bytes: 0,
@@ -254,6 +257,12 @@ impl Snapshot {
             has_keys: false,
             key: None,
         })
+    }
+
+    fn add_role(&mut self, role: RoleId) -> i32 {
+        let named = || (self.directory.role_name(role).to_owned(), role);
+        self.roles.entry(role_oid(role)).or_insert_with(named);
+        role_oid(role)
     }
 
     pub fn oid_of(&self, relation: RelationId) -> Option<i32> {
