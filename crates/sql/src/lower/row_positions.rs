@@ -9,11 +9,16 @@ use crate::selectivity::Profile;
 
 impl Lowering {
     /// A query that reads a view which hides rows gets none: a fetch would show where its rows lie.
+    ///
+    /// Nor does one with a recursion. A `LIMIT` that ends it reruns a copy of the first plan for later
+    /// rounds, and that copy would miss the fetches that are added or taken back meanwhile.
     pub(super) fn define_row_positions(&mut self) -> Result<()> {
+        if self.definitions.hides_rows || !self.round_numbers.is_empty() {
+            return Ok(());
+        }
         let definitions = &mut self.definitions;
         for &(table, first_column) in &self.scans {
-            let is_parquet = matches!(definitions.program.table(table)?, Table::Parquet { .. });
-            if !is_parquet || definitions.hides_rows {
+            if !matches!(definitions.program.table(table)?, Table::Parquet { .. }) {
                 continue;
             }
             let listing = &definitions.tables[table.index()];
