@@ -77,6 +77,16 @@ def test_old_views_are_upgraded_once_and_new_ones_never(upgraded):
     assert lines(upgraded, "SELECT a FROM new_natural_listed") == ["a", "11", "99"]
 
 
+def test_old_views_stay_upgraded_when_their_tables_are_renamed(upgraded):
+    lines(upgraded, "ALTER TABLE shipments RENAME TO cargo")
+    lines(upgraded, "CREATE TABLE shipments AS SELECT 0 AS customer")
+    lines(upgraded, "ALTER TABLE scans RENAME COLUMN gate TO door")
+    upgraded.stop()
+    upgraded.start()
+    for name, (_, *expected) in VIEWS.items():
+        assert lines(upgraded, f"SELECT * FROM {name}") == expected, name
+
+
 def make(program: str, folder: Path) -> None:
     with cluster_in(folder, program=program, catalog="sqlite") as cluster, cluster.connect() as db:
         db.execute(TABLES)

@@ -269,3 +269,15 @@ async fn a_with_query_that_can_vary_is_computed_once() {
     let twice = "SELECT * FROM (SELECT random()) t UNION ALL SELECT * FROM (SELECT random()) t";
     assert!(lowered(twice).await.query.shared.is_empty());
 }
+
+#[tokio::test]
+async fn no_column_is_fetched_late_beside_a_recursion() {
+    let may_fetch_late = async |rows: &str| {
+        let sql = format!(
+            "WITH RECURSIVE r (n) AS ({rows}) SELECT city FROM r JOIN orders ON id = n LIMIT 5"
+        );
+        lowered(&sql).await.query.columns.iter().any(|it| it.row_positions.is_some())
+    };
+    assert!(may_fetch_late("SELECT id FROM customers").await);
+    assert!(!may_fetch_late("SELECT 1 UNION ALL SELECT n + 1 FROM r").await);
+}

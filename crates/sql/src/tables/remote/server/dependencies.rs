@@ -96,3 +96,32 @@ impl Sent {
             && tables.all(|(name, own)| other.tables.get(name).is_some_and(|it| it.ptr_eq(own)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::Schema;
+    use pivotwell_catalog::{QualifiedName, View};
+    use pivotwell_protocol::Identity;
+
+    use super::*;
+    use crate::tables::testing::Site;
+
+    #[tokio::test]
+    async fn a_plan_that_asked_for_a_view_holds_until_that_is_replaced() {
+        let site = Site::new();
+        let define = |sql: &str| {
+            let view = View::new(sql.into(), sql.into(), Schema::empty().into(), [].into());
+            let (id, name) = (view.id.clone(), QualifiedName::new("public", "v"));
+            site.tables.catalog().create_view(name, view, [].into(), true).map(|()| id).unwrap()
+        };
+        let server = || TableServer::new(site.tables.clone(), Identity::trusted("tester"));
+        let (id, mut planning, mut sent) = (define("SELECT 1"), server(), Sent::default());
+        let mut dependencies = Dependencies::default();
+        planning.changes(&mut sent).unwrap();
+        dependencies.note_question(&Question::View(id));
+        dependencies.note_end(&sent, &planning);
+        assert!(dependencies.hold_for(&mut server()).await);
+        define("SELECT 2");
+        assert!(!dependencies.hold_for(&mut server()).await);
+    }
+}
