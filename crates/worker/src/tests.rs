@@ -348,5 +348,7 @@ async fn sec9_a_query_whose_manifests_outgrow_the_worker_is_evicted() {
     coordinator.run(0, series(BUILD, Vec::new(), Layout::Discarded), 1);
     assert_eq!(coordinator.ended().await.0, 0);
     let Report::Heartbeat(heartbeat) = coordinator.report().await else { panic!("no heartbeat") };
-    assert!(matches!(&heartbeat.evicted[..], [(QUERY, it)] if it.state == SqlState::OUT_OF_MEMORY));
+    assert!(
+        matches!(&heartbeat.evicted_from_memory[..], [(QUERY, it)] if it.state == SqlState::OUT_OF_MEMORY)
+    );
 }

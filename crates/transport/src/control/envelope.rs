@@ -27,6 +27,7 @@ pub(super) enum Down {
 }
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every message is a report")]
 pub(super) enum Up {
     Report(Report),
     /// The answer to the oldest unanswered [`Down::Seal`].
