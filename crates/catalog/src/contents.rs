@@ -216,6 +216,8 @@ pub(crate) enum Edit {
         table: Arc<Table>,
         revision: u64,
     },
+    /// Its new rows in this table have the keys of rows that it deletes, and so need no check.
+    KeysKept(Arc<Table>),
 }
 
 /// For any name that the catalog is to keep, so that it fits both kinds of database.
@@ -276,6 +278,7 @@ impl Edit {
                 | Self::Require(_)
                 | Self::RequireAdmin(_)
                 | Self::KeysChecked { .. }
+                | Self::KeysKept(_)
         )
     }
 
@@ -382,7 +385,8 @@ impl Contents {
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
             | Edit::Require(_)
-            | Edit::KeysChecked { .. } => Ok(()),
+            | Edit::KeysChecked { .. }
+            | Edit::KeysKept(_) => Ok(()),
         }
     }
 
@@ -496,7 +500,8 @@ impl Contents {
             | Edit::MostCopies { .. }
             | Edit::Read { .. }
             | Edit::ReadView(..)
-            | Edit::KeysChecked { .. } => {}
+            | Edit::KeysChecked { .. }
+            | Edit::KeysKept(_) => {}
         }
         Ok(())
     }

@@ -155,6 +155,7 @@ mod tests {
     use itertools::Itertools;
 
     use super::*;
+    use crate::statistics::encode_schema;
 
     #[test]
     fn a_backup_copies_every_table_that_the_migrations_leave() {
@@ -163,5 +164,52 @@ mod tests {
         let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name <> 'commits'";
         let made: Vec<String> = db.map(sql, &[], |row| row.get(0)).unwrap();
         itertools::assert_equal(made.into_iter().sorted(), tables().into_iter().sorted());
+    }
+
+    /// A replica names its layout by that number.
+    #[test]
+    fn released_layouts_keep_their_numbers() {
+        let last_of = [20, 24, 28].map(|layout| MIGRATIONS[layout - 1].name);
+        assert_eq!(last_of, ["server-runs", "first-catalog-replicas", "former-workers"]);
+    }
+
+    #[test]
+    fn damaged_rows_bar_no_upgrade_and_stay_unreadable() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("catalog.db");
+        let old = rusqlite::Connection::open(&path).unwrap();
+        old.execute_batch("CREATE TABLE migrations (name TEXT PRIMARY KEY)").unwrap();
+        for Migration { name, script, .. } in &MIGRATIONS[..28] {
+            old.execute_batch(script).unwrap();
+            old.execute("INSERT INTO migrations VALUES (?1)", [name]).unwrap();
+        }
+        let schema = encode_schema(&arrow::datatypes::Schema::empty().into()).unwrap();
+        let rows = [
+            "INSERT INTO tables (id, version, name, location, schema, declared, statistics) VALUES
+                (1, 1, 'columns', '', x'ff', 0, x'ff'), (2, 1, 'rules', '', ?1, 0, x'ff'),
+                (3, 1, 'statistics', '', ?1, 0, x'ff')",
+            "INSERT INTO views VALUES ('reads', '', '', '', ?1, '{'), ('view', '', '', '', x'ff', '{}')",
+        ];
+        rows.iter().for_each(|sql| _ = old.execute(sql, [&schema]).unwrap());
+        old.execute_batch(
+            "INSERT INTO stored_tables (id, copies, rules, changed, purged)
+                VALUES (1, 2, x'00', 1, 0), (2, 2, x'ff', 1, 0), (3, 2, x'00', 1, 0);
+             INSERT INTO counters VALUES ('tables', 3), ('storage', 1)",
+        )
+        .unwrap();
+        drop(old);
+
+        let catalog = crate::Catalog::open(&path).unwrap();
+        let contents = catalog.contents().unwrap();
+        let tables = contents.tables.values().map(|it| it.definition.check_readable());
+        let views = contents.views.values().map(|it| it.check_readable());
+        let refusals = tables.chain(views).filter_map(Result::err).map(|it| it.message);
+        let unreadable = ["columns", "rules", "reads", "view"];
+        let expected =
+            unreadable.map(|it| format!("the catalog's record of \"{it}\" cannot be read"));
+        itertools::assert_equal(refusals, expected);
+        let manifests = catalog.manifests().unwrap();
+        itertools::assert_equal(manifests.tables.values().map(|it| it.layout.copies), [2; 3]);
+        catalog.drop_tables(&["columns".into(), "rules".into()], false).unwrap();
     }
 }

@@ -12,7 +12,7 @@ mod first_format;
 mod frames;
 mod recovery;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeSet;
 

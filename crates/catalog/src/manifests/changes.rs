@@ -136,7 +136,8 @@ impl Catalog {
                 table
             }
             Change::Modify { table, privileges: needed, sets_keys, snapshot, deleted } => {
-                edits.extend(keys_checked(&table)?.filter(|_| sets_keys));
+                let kept = || Edit::KeysKept(table.clone());
+                edits.extend(keys_checked(&table)?.map(|it| if sets_keys { it } else { kept() }));
                 privileges = needed;
                 if !deleted.is_empty() {
                     let rows = snapshot.files().rows_by_file(&deleted)?;

@@ -1,6 +1,8 @@
 mod by_changes;
+mod commit_rules;
 mod concurrent;
 mod deleting;
+mod premises;
 
 use std::time::Duration;
 
@@ -15,7 +17,8 @@ use super::*;
 use crate::testing::on_each_backend;
 use crate::{Commit, Scope, TableDefinition, Transaction, back_up, restore};
 
-const EPOCH: EpochId = EpochId(u64::MAX);
+/// It is stored as a negative number, though not as the one that marks a settled write.
+const EPOCH: EpochId = EpochId(u64::MAX - 1);
 const WRITE: WriteId = WriteId { epoch: EPOCH, number: 7 };
 
 fn id(part: u64) -> FileId {

@@ -1,9 +1,9 @@
 //! What lets a write to a table with keys commit while others keep adding rows.
 //!
-//! A commit fails if the table has gained rows since its keys were checked, and their [bounds](NewerKeys)
-//! do not rule out a clash. Its transaction then takes a
-//! *turn* at that table, and checks its keys against the new files. No other write to the table commits
-//! during a turn. Only progress rests on that: a turn lapses by itself, and each commit still checks.
+//! A commit fails if the table has gained rows since its keys were checked, and their
+//! [bounds](NewerKeys) do not rule out a clash. Its transaction then takes a *turn* at that table, and
+//! checks its keys against the new files. No other write adds files to the table during a turn. Only
+//! progress rests on that: a turn lapses by itself, and each commit still checks.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashSet};
@@ -28,14 +28,25 @@ pub struct KeysInDoubt {
     pub checked: HashSet<FileId>,
 }
 
+/// The tables with keys that a transaction adds files to, by their ids, each with the revision of its
+/// oldest check. That is `None` if it adds no new key.
+type KeyedTables = BTreeMap<i64, (Arc<Table>, Option<u64>)>;
+
 impl Uncommitted {
-    /// The tables with keys that it adds rows to, by their ids, each with the revision of its oldest check.
-    fn keyed_tables(&self, after: &Contents) -> BTreeMap<i64, (Arc<Table>, u64)> {
-        let checks = self.edits.iter().rev().filter_map(|edit| match edit {
-            Edit::KeysChecked { table, revision } => Some((table.id, (table.clone(), *revision))),
-            _ => None,
-        });
-        checks.filter(|(id, _)| after.written.contains_key(id)).collect()
+    fn keyed_tables(&self, after: &Contents) -> KeyedTables {
+        let mut keyed = KeyedTables::new();
+        for edit in &self.edits {
+            let (table, revision) = match edit {
+                Edit::KeysChecked { table, revision } => (table, Some(*revision)),
+                Edit::KeysKept(table) => (table, None),
+                _ => continue,
+            };
+            if after.written.contains_key(&table.id) {
+                let (_, oldest) = keyed.entry(table.id).or_insert_with(|| (table.clone(), None));
+                *oldest = oldest.or(revision);
+            }
+        }
+        keyed
     }
 }
 
@@ -62,9 +73,9 @@ impl KeyChecks {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(unknown) => unknown.insert(holder_of_turn(db, id)?),
             };
-            if turn.is_some() && *turn != member.turn
-                || self.newer.may_clash(db, &table, revision, &commit.files[&id], beside(id))?
-            {
+            let may_clash =
+                |at| self.newer.may_clash(db, &table, at, &commit.files[&id], beside(id));
+            if turn.is_some() && *turn != member.turn || revision.map_or(Ok(false), may_clash)? {
                 return Err(keys_conflict());
             }
         }
@@ -81,7 +92,7 @@ impl KeyChecks {
 }
 
 impl Catalog {
-    fn keyed_tables(&self) -> BTreeMap<i64, (Arc<Table>, u64)> {
+    fn keyed_tables(&self) -> KeyedTables {
         let uncommitted = self.1.as_ref().map(|it| it.lock());
         uncommitted.and_then(|it| Some(it.keyed_tables(&it.shown.as_ref()?.1))).unwrap_or_default()
     }
@@ -94,7 +105,7 @@ impl Catalog {
         let keyed = self.keyed_tables();
         // Under the names that they have now.
         let doubted = self.tables().into_iter().filter_map(|table| {
-            let revision = keyed.get(&table.id)?.1;
+            let revision = keyed.get(&table.id)?.1?;
             let manifest = manifests.tables.get(&table.id).filter(|it| it.appended > revision)?;
             let checked = manifest.files.iter().filter(|it| is_unbroken && it.added <= revision);
             Some(KeysInDoubt { table, checked: checked.filter_map(|it| it.stored_id()).collect() })

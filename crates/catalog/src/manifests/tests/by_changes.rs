@@ -6,6 +6,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::database::ROWS_READ;
+use crate::replica_records::tests::recover;
 use crate::{RecordBytes, Table};
 
 /// All that the manifests say of the table's files.
@@ -44,7 +45,7 @@ fn a_coordinator_and_a_replica_catch_up_however_much_they_have_missed() {
         back_up(location, &first).unwrap();
         for step in 3..=144_u64 {
             match dice.random_range(0..20) {
-                0 => back_up(location, &later).unwrap(),
+                0 => _ = back_up(location, &later).unwrap(),
                 1..8 => purge(&catalog, table.id),
                 _ => change_at_random(&catalog, &table, step, &mut dice),
             }
@@ -62,7 +63,7 @@ fn a_coordinator_and_a_replica_catch_up_however_much_they_have_missed() {
                 restore(&first, old.to_str().unwrap()).unwrap();
                 let old = Catalog::open(old).unwrap();
                 assert_eq!(parts(&old)[0], [1, 2]);
-                assert!(old.recover(&replica).unwrap());
+                assert!(recover(&old, &replica).unwrap());
                 assert_eq!(gist(&old, &table), fresh);
             }
         }
@@ -93,7 +94,7 @@ fn a_change_reads_as_few_rows_in_a_large_table_as_in_a_small_one() {
     let [small, large] = [10, 10_000].map(|files| {
         let folder = tempfile::tempdir().unwrap();
         let (catalog, table) = with_table(folder.path().join("catalog.db").to_str().unwrap());
-        catalog.database().write(crate::Durability::Now, crate::replica_records::make_key).unwrap();
+        catalog.database().write(crate::Durability::Now, crate::replica_keys::make_key).unwrap();
         commit(&catalog, Change::Append(table.clone()), &Vec::from_iter(10..10 + files)).unwrap();
         assert_eq!(parts(&catalog)[0].len() as u64, 2 + files);
         let head = catalog.replica_record(None).unwrap().span.mark;

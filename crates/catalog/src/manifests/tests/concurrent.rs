@@ -9,12 +9,12 @@ use super::*;
 use crate::{Durability, QueryChange, QueryState, Table, keys_conflict};
 
 /// With the empty table `k`, whose one column is its key.
-fn with_key(location: &str, column: Field) -> (Catalog, Arc<Table>) {
+pub(super) fn with_key(location: &str, column: Field) -> (Catalog, Arc<Table>) {
     let (catalog, _) = with_table(location);
     let definition = TableDefinition::stored("k".into(), Arc::new(Schema::new(vec![column])));
     let (rules, fields) = (vec![ColumnRule::default()], Fields::numbered(1));
     let constraints = Constraints { keys: vec![vec![0]], ..Constraints::default() };
-    let layout = Layout { copies: 1, rules, constraints, fields, ..Layout::default() };
+    let layout = Layout { copies: 1, rules, constraints, fields, ..Layout::default() }.into();
     let create = Change::Create { definition, layout, replace: false, keeps_copies: false };
     commit(&catalog, create, &[]).unwrap();
     let table = catalog.existing_table("k").unwrap();
@@ -22,20 +22,32 @@ fn with_key(location: &str, column: Field) -> (Catalog, Arc<Table>) {
 }
 
 /// A write of one file whose keys lie between these two, and have been checked as of now.
-fn prepare(
+pub(super) fn prepare(
     catalog: &Catalog,
     change: Change,
     part: u64,
     [least, most]: [u128; 2],
 ) -> (Catalog, Commit) {
-    let (checked, own) = (checked_now(catalog), catalog.begin(Scope::Statement));
+    prepare_in(catalog.begin(Scope::Statement), change, part, [least, most])
+}
+
+/// The same, as the last statement of the transaction `own`.
+pub(super) fn prepare_in(
+    own: Catalog,
+    change: Change,
+    part: u64,
+    [least, most]: [u128; 2],
+) -> (Catalog, Commit) {
+    let catalog = &own.outside();
+    let checked = checked_now(catalog);
     let bounds = [(FieldId(1), ColumnBounds::nullable(Span { least, most }))].into_iter().collect();
     let shape = FileShape::new(
         [RowGroup { rows: Rows(rows_of(&change)), decoded_size: Bytes(1), bounds }],
         1,
     );
     let file = WrittenFile { shape, ..written(&[part]).remove(0) };
-    own.write(change, vec![file.into()], Clone::clone, (vec![], checked.revision)).unwrap();
+    let as_of = AsOf { revision: checked.revision, ..AsOf::default() };
+    own.write(change, vec![file.into()], Clone::clone, (vec![], vec![], as_of)).unwrap();
     let files = own
         .written()
         .into_iter()
@@ -49,8 +61,26 @@ fn rows_of(change: &Change) -> u64 {
     if let Change::Merge { merged, .. } = change { merged.files().summary().rows.0 } else { 2 }
 }
 
-fn finish((catalog, commit): &(Catalog, Commit)) -> Result<()> {
+pub(super) fn finish((catalog, commit): &(Catalog, Commit)) -> Result<()> {
     catalog.commit(commit)
+}
+
+/// The first commits by itself, and all others as one group.
+pub(super) fn finish_together(catalog: &Catalog, writes: &[(Catalog, Commit)]) -> Vec<Result<()>> {
+    thread::scope(|scope| {
+        let mut threads = Vec::new();
+        let while_the_database_is_busy = |_: &Transaction| {
+            for (ahead, write) in writes.iter().enumerate() {
+                threads.push(scope.spawn(|| finish(write)));
+                while catalog.0.inserts.requests() <= ahead {
+                    thread::yield_now();
+                }
+            }
+            Ok(())
+        };
+        catalog.database().write(Durability::Now, while_the_database_is_busy).unwrap();
+        threads.into_iter().map(|it| it.join().unwrap()).collect()
+    })
 }
 
 #[test]
@@ -94,20 +124,7 @@ fn inserts_that_wait_share_a_revision_and_those_that_are_refused_leave_nothing()
         let error = Some(pivotwell_protocol::Error::cancelled());
         let cancel = QueryChange::End { totals: Default::default(), error };
         catalog.record_now(inserts[3].1.term.unwrap(), cancel).unwrap();
-        let outcomes = thread::scope(|scope| {
-            let mut threads = Vec::new();
-            let while_the_database_is_busy = |_: &Transaction| {
-                for (ahead, insert) in inserts.iter().enumerate() {
-                    threads.push(scope.spawn(|| finish(insert)));
-                    while catalog.0.inserts.requests() <= ahead {
-                        thread::yield_now();
-                    }
-                }
-                Ok(())
-            };
-            catalog.database().write(Durability::Now, while_the_database_is_busy).unwrap();
-            threads.into_iter().map(|it| it.join().unwrap().is_ok()).collect_vec()
-        });
+        let outcomes = finish_together(&catalog, &inserts).iter().map(Result::is_ok).collect_vec();
         assert_eq!(outcomes, [true, true, false, false, true]);
         let manifests = catalog.manifests().unwrap();
         let files = manifests.tables[&table.id].files.iter().collect_vec();
