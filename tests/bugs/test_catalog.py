@@ -493,7 +493,7 @@ def test_sto1_a_row_that_cannot_be_read_fails_only_its_own_name(cluster):
     damages = {
         "a": "tables SET schema = x'ffffffff0800000001020304050607'",
         "b": "tables SET format = x'7f'",
-        "c": "stored_tables SET rules = x'7f'",
+        "c": "stored_tables SET layout = x'7f'",
         "v": "views SET schema = x'ffffffff0800000001020304050607'",
         "w": "views SET reads = '{'",
     }
@@ -501,9 +501,15 @@ def test_sto1_a_row_that_cannot_be_read_fails_only_its_own_name(cluster):
     run(cluster, ";".join(f"CREATE VIEW {name} AS SELECT n FROM t" for name in "vw"))
     run(cluster, "CREATE VIEW above AS SELECT n FROM v")
     cluster.stop()
+    # A view's row is named by the id of its query.
+    query_of = (
+        """SELECT record ->> '$.kind.View.body' FROM directory WHERE record ->> 'name' = ?1"""
+    )
     with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog, catalog:
         for name, damage in (damages | {"t": "tables SET statistics = x'ff'"}).items():
-            catalog.execute(f"UPDATE {damage} WHERE name = '{name}'")
+            sql = f"UPDATE {damage} WHERE name = coalesce(({query_of}), ?1)"
+            assert catalog.execute(sql, [name]).rowcount == 1
+        assert catalog.execute("UPDATE table_samples SET sample = x'ff'").rowcount > 0
     cluster.start()
     for name in [*damages, "above"]:
         assert state_of(cluster, f"SELECT count(*) FROM {name}") == "XX001"

@@ -51,6 +51,8 @@ def test_ops59_a_longer_name_of_an_earlier_version_stays_in_use(tmp_path):
         with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog, catalog:
             for table in "tables", "stored_tables":
                 catalog.execute(f"UPDATE {table} SET name = ? WHERE name = 't'", [name])
+            rename = "UPDATE directory SET record = json_set(record, '$.name', ?)"
+            catalog.execute(f"{rename} WHERE record ->> 'name' = 't'", [name])
         cluster.start()
         run(cluster, f"INSERT INTO {name} VALUES (2)")
         run(cluster, f"CREATE OR REPLACE TABLE {name} AS SELECT sum(n) AS n FROM {name}")

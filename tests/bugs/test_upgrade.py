@@ -35,6 +35,8 @@ CHANGED = [
     "queries",
     "users",
     "journals",
+    "grants",
+    "stored_files",
 ]
 MADE = [
     "CREATE USER root SUPERUSER PASSWORD 'root'",

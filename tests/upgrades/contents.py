@@ -59,6 +59,9 @@ TABLES = {
         price NUMERIC(8, 2) DEFAULT 9.99, note TEXT DEFAULT 'it''s' || ' new',
         due TIMESTAMPTZ DEFAULT '2030-01-01 00:00+01', UNIQUE (qty, note))""",
     "t": "(n INT, x TEXT, c CHAR(3))",
+    "named": """(id INT CONSTRAINT named_id PRIMARY KEY, code TEXT, n INT,
+        CONSTRAINT one_code UNIQUE (code))""",
+    '"with.dot"': "AS SELECT 1 AS n",
     "single": "WITH (copies = 1) AS SELECT 1 AS n",
     "empty": "(n INT NOT NULL)",
     "grown": "AS SELECT 1 AS a",
@@ -112,6 +115,7 @@ VIEWS = {
     "typed": """AS SELECT n::numeric(6, 2) AS p, x::varchar(1) AS v,
         timestamp '2020-01-01 01:02:03'::timestamp(0) AS ts FROM t""",
     "subscript": "AS SELECT c.list[1] FROM computed c",
+    '"of.dot"': 'AS SELECT n FROM "with.dot"',
     "of_system": "AS SELECT name, kind FROM system.tables WHERE name = 't'",
 }
 
@@ -120,6 +124,9 @@ BEFORE_THE_BACKUP = [
     "CREATE USER bob PASSWORD 'bob'",
     "CREATE USER auditor PASSWORD 'auditor'",
     "CREATE USER gone PASSWORD 'gone'",
+    "CREATE USER locked PASSWORD 'locked'",
+    "CREATE USER returned PASSWORD 'returned'",
+    "ALTER USER returned PASSWORD NULL",
     "GRANT pg_read_all_data TO auditor",
     "ALTER USER ada SET statement_timeout = '15min'",
     "ALTER USER ALL SET pivotwell.divergence_threshold = 8",
@@ -129,6 +136,7 @@ BEFORE_THE_BACKUP = [
     *(f"CREATE EXTERNAL TABLE {name} {rest}" for name, rest in EXTERNAL.items()),
     "INSERT INTO t VALUES (1, 'one', 'abc'), (2, 'two', NULL)",
     "INSERT INTO orders (id, code) VALUES (1, 'a')",
+    "INSERT INTO named VALUES (1, 'a', 0)",
     "INSERT INTO übersicht VALUES (5)",
     "CREATE TABLE dropped AS SELECT 1 AS n",
     *(f"CREATE VIEW {name} {rest}" for name, rest in VIEWS.items()),
@@ -144,6 +152,8 @@ AFTER_THE_BACKUP = [
     "CREATE OR REPLACE TABLE grown AS SELECT 0 AS added, 1 AS a",
     "DROP TABLE dropped",
     "DROP USER gone",
+    "ALTER USER locked PASSWORD NULL",
+    "ALTER USER returned PASSWORD 'returned'",
     "REVOKE SELECT ON t FROM bob",
 ]
 #: These are for the history: one that pivots, and one that fails.
@@ -177,6 +187,8 @@ QUESTIONS = [
         for user in ["ada", "bob", "auditor", "gone"]
         for it in ["listed", "star_and_capital", "scans", "t", "single"]
     ),
+    *((user, "SELECT n FROM single") for user in ["locked", "returned"]),
+    ("root", "SELECT conname FROM pg_constraint WHERE conrelid = 'named'::regclass"),
     ("ada", "SHOW statement_timeout"),
     ("bob", "SHOW pivotwell.divergence_threshold"),
     ("ada", "CREATE TABLE hers (n INT)"),

@@ -2,11 +2,7 @@
 
 import contextlib
 import shutil
-<<<<<<< main
 import sqlite3
-||||||| base
-=======
->>>>>>> growth
 from pathlib import Path
 
 import psycopg
@@ -15,7 +11,7 @@ import pytest
 from harness.cluster import Cluster, wait_until
 from tests.bugs import known_issue, on_each_catalog
 from tests.bugs.test_recovery import RECOVER, lose_catalog, replace_catalog
-from tests.bugs.test_upgrade import move_to_postgres
+from tests.bugs.test_upgrade import in_catalog, move_to_postgres
 from tests.test_catalog_quorum import SOON
 from tests.upgrades import VERSIONS, ask, cluster_in, unpack
 from tests.upgrades.contents import DECLARED_TYPES
@@ -99,8 +95,17 @@ def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, ve
         assert differences(cluster, version, answers["questions"]) == {}
 
 
-<<<<<<< main
-@pytest.mark.parametrize("version", ["3936fd77"])
+@on_each_catalog
+@pytest.mark.parametrize("version", sorted({*VERSIONS} - WITHOUT_REPLICAS))
+def test_a_catalog_that_was_lost_before_the_upgrade_is_recovered_from_the_old_replicas(
+    tmp_path, version, catalog
+):
+    with upgraded(version, tmp_path, catalog, from_backup=True) as (cluster, answers):
+        assert ask(cluster, "root", RECOVER).get("rows") == []
+        assert differences(cluster, version, answers["questions"]) == {}
+
+
+@pytest.mark.parametrize("version", ["3936fd77", "18898b89"])
 def test_views_that_are_recovered_from_an_earlier_versions_replicas_are_upgraded(tmp_path, version):
     def views() -> list:
         with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
@@ -137,6 +142,23 @@ def test_ops28_views_are_upgraded_after_a_recovery_that_was_cut_short(tmp_path):
         cluster.restart(cluster.workers[1])
         wait_until(lambda: "rows" in ask(cluster, "root", "SELECT * FROM computed"), "service")
         assert ask(cluster, "root", "SELECT * FROM subscript")["rows"] == [["1"]]
+
+
+@pytest.mark.parametrize("from_backup", [False, True])
+def test_names_of_keys_and_counts_of_lock_outs_outlast_the_upgrade(tmp_path, from_backup):
+    def lock_outs() -> dict:
+        counts = in_catalog(cluster, "SELECT name, substr(token_key, 33) FROM users")
+        return {name: int.from_bytes(count, "little") for name, count in counts if count}
+
+    insert = "INSERT INTO named VALUES (2, 'a', 1) ON CONFLICT ON CONSTRAINT {} DO NOTHING"
+    with upgraded("18898b89", tmp_path, "sqlite", from_backup) as (cluster, _):
+        if from_backup:
+            assert ask(cluster, "root", RECOVER).get("rows") == []
+        assert ask(cluster, "root", insert.format("one_code")).get("rows") == []
+        assert ask(cluster, "root", insert.format("named_id")).get("error") == "23505"
+        assert lock_outs() == {"locked": 1, "returned": 1}
+        assert "error" not in ask(cluster, "root", "ALTER USER returned NOLOGIN")
+        assert lock_outs() == {"locked": 1, "returned": 2}
 
 
 def answer_after_upgrade(version: str, folder: Path, *script: str) -> tuple:
@@ -197,14 +219,3 @@ def test_n9_that_version_stored_it_exactly_like_a_plain_numeric(tmp_path):
     with contextlib.closing(sqlite3.connect(next(tmp_path.rglob("catalog.db")))) as catalog:
         one, other = catalog.execute(stored)
     assert one == other
-||||||| base
-=======
-@on_each_catalog
-@pytest.mark.parametrize("version", sorted({*VERSIONS} - WITHOUT_REPLICAS))
-def test_a_catalog_that_was_lost_before_the_upgrade_is_recovered_from_the_old_replicas(
-    tmp_path, version, catalog
-):
-    with upgraded(version, tmp_path, catalog, from_backup=True) as (cluster, answers):
-        assert ask(cluster, "root", RECOVER).get("rows") == []
-        assert differences(cluster, version, answers["questions"]) == {}
->>>>>>> growth
