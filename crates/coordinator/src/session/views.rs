@@ -152,7 +152,7 @@ pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSch
             && let Some(body) = bodies.get(&links.body)
         {
             let columns = current_columns((view, body), &tables, catalog, &cluster).await?;
-            described.push((body.id.clone(), SentSchema(columns)));
+            described.push((links.body.clone(), SentSchema(columns)));
         }
     }
     Ok(described)

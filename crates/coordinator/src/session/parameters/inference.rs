@@ -30,7 +30,7 @@ use super::{
 };
 
 /// A column that a statement fills: how it is held, and its declared type.
-pub type StoredColumn = (DataType, BaseType);
+type StoredColumn = (DataType, BaseType);
 
 /// What a statement does with a query's rows.
 #[derive(Default)]
