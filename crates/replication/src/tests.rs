@@ -32,6 +32,8 @@ struct World {
     /// How many files the last round looked at, and how often a disk has had to name all its copies.
     surveyed: usize,
     full_inventories: usize,
+    /// As of the last round.
+    last_holders: BTreeSet<DiskId>,
     turn: u64,
 }
 
@@ -126,7 +128,9 @@ impl World {
             FileState { id, size: SIZE, copies: 2, holders, tended: true, released }
         });
         let files = Vec::from_iter(files);
-        let mut plan = plan(&Survey { index, disks: &states(&agenda), files: &files, underway });
+        let survey = Survey { index, disks: &states(&agenda), files: &files, underway };
+        let mut plan = plan(&survey);
+        self.last_holders = last_holders(&survey);
         // The tests name a file by its number, and not by its position in the survey.
         let relisted = plan.relistings.iter_mut().map(|it| &mut it.0);
         for position in relisted.chain(plan.transfers.iter_mut().map(|it| &mut it.0)) {

@@ -69,3 +69,34 @@ fn the_index_and_the_discrepancies_agree_with_a_count_of_everything() {
     world.index.remove((0..3000).map(file));
     assert_eq!((world.index.groups().count(), world.index.wanted_bytes()), (0, Bytes(0)));
 }
+
+#[test]
+fn ops17_a_last_copy_is_noticed_among_files_that_no_round_looks_at() {
+    for is_listed in [true, false] {
+        let mut world = World::new(4, 400);
+        world.disk(1).copies.remove(&file(0));
+        world.holders[0].retain(|&disk| is_listed && disk == DiskId(0));
+        (world.disk(0).retiring, world.disk(0).absent) = (true, Some(Presence::Gone));
+        for _ in 0..100 {
+            world.round();
+            assert!(world.last_holders.contains(&DiskId(0)));
+        }
+        assert_eq!(world.surveyed, 0);
+
+        world.disk(0).absent = None;
+        world.settle();
+        world.assert_whole();
+        assert!(!world.last_holders.contains(&DiskId(0)));
+    }
+}
+
+#[test]
+fn ops17_a_retiring_disk_is_needed_for_a_damaged_copy_that_is_off_the_list() {
+    let mut world = World::new(4, 400);
+    world.disk(1).copies.remove(&file(0));
+    world.disk(0).copies.insert(file(0), Health::Damaged);
+    world.disk(0).retiring = true;
+    world.settle();
+    assert_eq!(world.index.listed_on(DiskId(0)).files, 0);
+    assert!(world.last_holders.contains(&DiskId(0)));
+}
