@@ -21,7 +21,7 @@ pub struct Committing {
     /// By the table's id.
     files: BTreeMap<i64, Vec<WrittenFile>>,
     /// See [`Commit::gathered`].
-    pub gathered: Vec<(Catalog, Option<Term>)>,
+    pub gathered: Vec<(Catalog, Option<Author>, Option<Term>)>,
 }
 
 impl Storage {

@@ -174,7 +174,7 @@ impl Storage {
             self.blocking(move |_| records.append(&piece).map(|()| records))
         });
         let records = records.await?;
-        self.blocking(|storage| storage.0.catalog.open_replica(records)).await
+        self.blocking(move |storage| storage.0.catalog.open_replica(&records)).await
     }
 
     pub(super) async fn await_joining_disks(&self) {
