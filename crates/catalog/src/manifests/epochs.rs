@@ -110,6 +110,13 @@ impl Catalog {
         })
     }
 
+    /// Those of coordinators that have been followed by another of the same name.
+    pub fn succeeded_epochs(&self) -> Result<Vec<EpochId>> {
+        let sql = "SELECT epoch FROM coordinators WHERE gone = 1
+                   AND name IN (SELECT name FROM coordinators WHERE gone = 0)";
+        self.database().glance(sql, &[], |row| Ok(EpochId(row.get::<i64>(0)? as u64)))
+    }
+
     /// Closes the epochs of which these are still the `last` signs. That has no commit id, so it
     /// justifies no deletion before [`Self::commit_closures`].
     pub fn close_silent_epochs(&self, last: &[SignOfLife]) -> Result<()> {

@@ -339,7 +339,8 @@ impl Storage {
     /// The names of the workers that have gone without a drain, and are neither back nor retired.
     /// Of the time before this coordinator started, it knows only those that the catalog still counts on.
     pub fn lost_workers(&self) -> BTreeSet<String> {
-        let (known, mut lost) = (self.0.catalog.manifest_store().last_read(), self.0.driver.lost_workers());
+        let (known, mut lost) =
+            (self.0.catalog.manifest_store().last_read(), self.0.driver.lost_workers());
         let disk_registry = self.0.disk_registry.borrow();
         let unseen = known
             .disks

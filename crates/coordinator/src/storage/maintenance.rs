@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use pivotwell_catalog::{Manifests, is_uncommitted};
+use pivotwell_catalog::{LEASE, Manifests, is_uncommitted};
 use pivotwell_protocol::{
     CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory,
     InventoryScope, Result, SqlState,
@@ -85,11 +85,19 @@ impl Storage {
         let Some(listening_since) = self.0.driver.file_locations.reporting_since() else {
             return Ok(());
         };
-        let silent = seen.iter().filter_map(|(sign, since)| {
-            (listening_since.max(*since).elapsed() > SILENT_COORDINATOR).then_some(*sign)
+        let silences =
+            seen.iter().map(|(sign, since)| (*sign, listening_since.max(*since).elapsed()));
+        let lapsed = Vec::from_iter(silences.filter(|(_, silence)| *silence > LEASE));
+        if lapsed.is_empty() || !self.is_keeper() {
+            return Ok(());
+        }
+        // One that has been started again is not paused, and until it is given up no file can go.
+        let succeeded = catalog.succeeded_epochs()?;
+        let silent = lapsed.into_iter().filter_map(|(sign, silence)| {
+            (silence > SILENT_COORDINATOR || succeeded.contains(&sign.epoch)).then_some(sign)
         });
         match Vec::from_iter(silent) {
-            silent if silent.is_empty() || !self.is_keeper() => Ok(()),
+            silent if silent.is_empty() => Ok(()),
             silent => catalog.close_silent_epochs(&silent),
         }
     }
