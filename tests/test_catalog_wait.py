@@ -21,12 +21,16 @@ def stranded(folder, flags=(), **options):
         contextlib.closing(cluster.connect(cluster.coordinator, **options)) as connection,
         concurrent.futures.ThreadPoolExecutor() as pool,
     ):
-        asking = pool.submit(connection.execute, SLOW)
-        wait_until(lambda: history(cluster, cluster.coordinator, SLOW), "the query to begin")
-        with cluster.connect(cluster.coordinator) as watcher:
+        with cluster.connect(cluster.coordinator) as watcher, contextlib.ExitStack() as held:
+            # Otherwise the query, which takes under a second, could end before the crash.
+            for worker in cluster.workers:
+                worker.pause_fully()
+                held.callback(worker.resume)
+            asking = pool.submit(connection.execute, SLOW)
             busy = "SELECT 1 FROM system.workers WHERE running_tasks > 0"
             wait_until(lambda: watcher.execute(busy).fetchall(), "its tasks")
-        cluster.postgres.crash()
+            wait_until(lambda: history(cluster, cluster.coordinator, SLOW), "the query's row")
+            cluster.postgres.crash()
         yield asking, cluster, connection
 
 
