@@ -2,6 +2,7 @@ mod by_changes;
 mod commit_rules;
 mod concurrent;
 mod deleting;
+mod disk_changes;
 mod premises;
 
 use std::time::Duration;
@@ -263,5 +264,23 @@ fn an_epoch_stays_open_while_its_coordinator_renews_its_lease() {
         catalog.renew(0, &[]).unwrap();
         catalog.close_silent_epochs(&before).unwrap();
         assert!(catalog.report_activity(EPOCH, &Default::default()).unwrap());
+    });
+}
+
+#[test]
+fn led11_an_epoch_is_succeeded_once_its_coordinator_has_started_again() {
+    on_each_backend(|location| {
+        let start = |name: &str, epoch| {
+            let catalog = Catalog::open(location).unwrap();
+            catalog.open_epoch(EpochId(epoch)).unwrap();
+            catalog.join(crate::Member { name: name.into(), ..Default::default() }).unwrap();
+            catalog
+        };
+        let (first, other) = (start("a", 1), start("b", 2));
+        assert_eq!(other.succeeded_epochs().unwrap(), []);
+        start("a", 3);
+        assert_eq!(other.succeeded_epochs().unwrap(), [EpochId(1)]);
+        first.renew(0, &[]).unwrap();
+        assert_eq!(other.succeeded_epochs().unwrap(), []);
     });
 }
