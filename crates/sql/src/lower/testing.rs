@@ -134,9 +134,9 @@ impl Walk<'_> {
             Relation::Union { inputs, columns } => {
                 (format!("union({})", self.branches(inputs, columns)), columns.clone())
             }
-            Relation::Recursive { seed, step, columns, .. } => {
+            Relation::Recursive { seed, step, columns, number, .. } => {
                 let branches = self.branches([&**seed, &**step], columns);
-                (format!("recursive({branches})"), columns.clone())
+                (format!("recursive({branches})"), [&columns[..], &[*number]].concat())
             }
             Relation::Shared { index, columns } => {
                 let (own, read): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
