@@ -84,8 +84,9 @@ pub struct Writing {
     pub target: Target,
     /// That of the files.
     pub schema: SchemaRef,
-    /// A text with a NUL is an error. Not so in a merge, since earlier versions stored such texts.
-    pub refuses_nul: bool,
+    /// The positions of the columns in which a text with a NUL is an error. Values that are only carried
+    /// over, as by a compaction, are not checked, since earlier versions stored such texts.
+    pub new_columns: Vec<usize>,
     /// The result's one column, which describes them.
     pub files: ColumnId,
     /// Set if the rows are [changes](crate::compile::changes).
@@ -256,11 +257,11 @@ impl Program {
         &mut self,
         target: Target,
         schema: SchemaRef,
-        refuses_nul: bool,
+        new_columns: Vec<usize>,
         changes: Option<ChangeColumns>,
     ) -> Result<SchemaRef> {
         let writing =
-            Writing { target, schema, refuses_nul, changes, files: self.add_column(WRITTEN_FILE)? };
+            Writing { target, schema, new_columns, changes, files: self.add_column(WRITTEN_FILE)? };
         self.encoded.writing = Some(wire::encode_writing(&writing)?);
         let files = self.writing.insert(writing).files;
         self.schema(&[files])

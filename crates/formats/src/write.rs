@@ -117,7 +117,7 @@ pub trait Draft: Write + Send {
 pub async fn write_files(
     batches: SendableRecordBatchStream,
     schema: SchemaRef,
-    refuses_nul: bool,
+    new_columns: Vec<usize>,
     destination: Arc<dyn Destination>,
     print: Print,
     result: SchemaRef,
@@ -135,8 +135,9 @@ pub async fn write_files(
             Some(batch) if batch.num_rows() == 0 => continue,
             batch => batch.map(|batch| named(batch, &schema)).transpose()?,
         };
-        if let Some(batch) = batch.as_ref().filter(|_| refuses_nul) {
-            check_no_nul(batch, &schema).map_err(|error| raise(Failure::Query(error)))?;
+        if let Some(batch) = &batch {
+            let new = batch.project(&new_columns)?;
+            check_no_nul(&new, new.schema_ref()).map_err(|error| raise(Failure::Query(error)))?;
         }
         let is_last = match &batch {
             Some(batch) => {

@@ -91,10 +91,10 @@ impl Lowered {
         target: Target,
         schema: SchemaRef,
         changes: Option<ChangeColumns>,
-        refuses_nul: bool,
+        new_columns: Vec<usize>,
     ) -> pivotwell_protocol::Result<Self> {
         let is_stored = matches!(target, Target::Table(_));
-        let result = self.program.write_to(target, schema, refuses_nul, changes);
+        let result = self.program.write_to(target, schema, new_columns, changes);
         let schema = result.map_err(to_error)?;
         self.query.filing.get_or_insert(if is_stored {
             Filing::Stored

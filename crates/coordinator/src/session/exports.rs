@@ -234,7 +234,7 @@ impl Exporter {
         let csv = self.export.csv.clone();
         let extension = if csv.is_some() { "csv" } else { "parquet" };
         let target = Target::Folder(FolderTarget { location: staging.outlet().location(), csv });
-        let rows = rows.writing(target, self.schema.clone(), None, false)?;
+        let rows = rows.writing(target, self.schema.clone(), None, Vec::new())?;
         let mut files = self.while_wanted(self.writer.files_of(rows, totals, |_| ())).await?;
         // Even with no rows, a reader must find the columns.
         if files.is_empty() {

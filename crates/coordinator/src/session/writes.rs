@@ -314,8 +314,12 @@ impl Writer {
                 Change::Merge { merged, .. } => order_of_compaction(merged.files()),
                 _ => RowOrder::StraysApart,
             };
-            let are_new = !matches!(change, Change::Merge { .. } | Change::Refill { .. });
-            let rows = rows.writing(write.target(order), file_schema, columns, are_new)?;
+            let new_columns = match (&change, &modifying) {
+                (Change::Merge { .. } | Change::Refill { .. }, _) => Vec::new(),
+                (_, Some(modifying)) => modifying.new_columns.clone(),
+                (_, None) => Vec::from_iter(0..schema.fields().len()),
+            };
+            let rows = rows.writing(write.target(order), file_schema, columns, new_columns)?;
             let is_of_use =
                 self.tables.catalog().has_several_statements() && rows.query.is_repeatable();
             written.repeatable = is_of_use.then(|| rows.clone());

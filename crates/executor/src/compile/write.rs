@@ -19,7 +19,7 @@ pub type Destinations = dyn Fn(&Target) -> Result<Arc<dyn Destination>> + Send +
 pub(super) fn if_asked(rows: Plan, sink: &Sink, task_env: &TaskEnv) -> Result<(Plan, Sink)> {
     let program = &task_env.program;
     let writing = program.writing().filter(|_| sink.layout == Layout::Result);
-    let Some(Writing { target, schema, refuses_nul, files, changes }) = writing.cloned() else {
+    let Some(Writing { target, schema, new_columns, files, changes }) = writing.cloned() else {
         return Ok((rows, sink.clone()));
     };
     let destination = (task_env.destinations)(&target)?;
@@ -27,12 +27,12 @@ pub(super) fn if_asked(rows: Plan, sink: &Sink, task_env: &TaskEnv) -> Result<(P
     let yielded = result.clone();
     let exec = StreamExec::new("WriteExec", rows, move |batches, context| {
         let (schema, destination, result) = (schema.clone(), destination.clone(), result.clone());
-        let reports = result.clone();
+        let (reports, new_columns) = (result.clone(), new_columns.clone());
         let write = |rows| {
             write_files(
                 rows,
                 schema,
-                refuses_nul,
+                new_columns,
                 destination,
                 crate::print::print,
                 result,

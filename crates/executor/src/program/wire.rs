@@ -39,7 +39,7 @@ pub(super) struct Encoded {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct EncodedWriting(Target, Vec<u8>, bool, ColumnId, Option<ChangeColumns>);
+pub(super) struct EncodedWriting(Target, Vec<u8>, Vec<usize>, ColumnId, Option<ChangeColumns>);
 
 /// The last piece is the root. A placeholder in a piece is the position of an earlier piece.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,18 +165,18 @@ pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
 }
 
 pub(super) fn encode_writing(
-    Writing { target, schema, refuses_nul, files, changes }: &Writing,
+    Writing { target, schema, new_columns, files, changes }: &Writing,
 ) -> Result<EncodedWriting> {
-    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *refuses_nul, *files, *changes))
+    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, new_columns.clone(), *files, *changes))
 }
 
 pub(super) fn decode_writing(
-    EncodedWriting(target, schema, refuses_nul, files, changes): &EncodedWriting,
+    EncodedWriting(target, schema, new_columns, files, changes): &EncodedWriting,
 ) -> Result<Writing> {
     Ok(Writing {
         target: target.clone(),
         schema: decode_schema(schema)?,
-        refuses_nul: *refuses_nul,
+        new_columns: new_columns.clone(),
         files: *files,
         changes: *changes,
     })

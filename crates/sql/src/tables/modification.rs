@@ -83,6 +83,8 @@ pub struct Modifying {
     pub privileges: Vec<Privilege>,
     /// Whether a new row may have a key that its old row had not.
     pub sets_keys: bool,
+    /// The positions of the columns in which a new row may have a value that its old row had not.
+    pub new_columns: Vec<usize>,
 }
 
 impl Verb {
@@ -139,11 +141,15 @@ impl Modification {
 
     pub fn summary(&self) -> Modifying {
         let stores = self.actions.iter().any(Action::stores);
+        let is_new = |column: &usize| {
+            self.actions.iter().any(|it| it.effect == Effect::Insert || it.sets(&[*column]))
+        };
         Modifying {
             verb: self.verb,
             columns: ChangeColumns { values: if stores { self.width() } else { 0 } },
             privileges: self.privileges.clone(),
             sets_keys: self.keys_set().next().is_some(),
+            new_columns: (0..self.width()).filter(is_new).collect(),
         }
     }
 
