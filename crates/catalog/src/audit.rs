@@ -14,8 +14,8 @@ use pivotwell_protocol::{Owner, Result};
 
 use crate::contents::Edit;
 use crate::{
-    Catalog, Contents, Database, Object, RelationKind, DirectoryChange, Durability, GrantAction, GrantChange, QualifiedName,
-    Transaction, UserChange, UserOptions, is_temporary, values,
+    Catalog, Contents, Database, DirectoryChange, Durability, GrantAction, GrantChange, Object,
+    QualifiedName, RelationKind, Transaction, UserChange, UserOptions, is_temporary, values,
 };
 
 const IDS: &str = "audit";
@@ -192,7 +192,9 @@ fn access_changes(edit: &Edit) -> Vec<LoggedChange> {
             Edit::Directory(DirectoryChange::Grant(_, change)) => {
                 (change.grantees.join(", "), Some(object))
             }
-            Edit::Users(UserChange::ReadAll { users, .. }) => (users.join(", "), Some("ALL".into())),
+            Edit::Users(UserChange::ReadAll { users, .. }) => {
+                (users.join(", "), Some("ALL".into()))
+            }
             Edit::Users(_) | Edit::Directory(DirectoryChange::RevokeAllFrom(_)) => (object, None),
             _ => return None,
         };

@@ -81,7 +81,9 @@ impl Uncommitted {
             let is_read = |it: &Edit| matches!(it, Edit::Read { table, .. } if table.id == *id);
             let is_read_by_write = self.edits.iter().any(is_read);
             let mut has_other_rows = false;
-            for (table, read) in reads.iter().filter(|it| it.0 == id || it.1.name == definition.name) {
+            for (table, read) in
+                reads.iter().filter(|it| it.0 == id || it.1.name == definition.name)
+            {
                 let summary = read.summary.filter(|_| !is_read_by_write);
                 if let Some(revision) = read.rows.into_iter().chain(summary).min() {
                     has_other_rows |= table != id || has_rows_since(db, *id, revision)?;

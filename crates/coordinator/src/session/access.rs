@@ -132,9 +132,8 @@ impl Engine {
         }
         let (catalog, actor) =
             (self.catalog().clone(), Actor { role: actor.role.clone(), ..identity.into() });
-        let asking = async move {
-            catalog.refresh().and_then(|()| catalog.directory()?.principal(&actor))
-        };
+        let asking =
+            async move { catalog.refresh().and_then(|()| catalog.directory()?.principal(&actor)) };
         self.threads.run(asking).await?.require_admin(deed)
     }
 }

@@ -212,7 +212,8 @@ impl Answer {
         match computing.await {
             Ok(batches) => {
                 let source = Source::Coordinator(batches, LateRecord::default());
-                let verb = if matches!(self.verb, Verb::Change(_)) { self.verb } else { Verb::Select };
+                let verb =
+                    if matches!(self.verb, Verb::Change(_)) { self.verb } else { Verb::Select };
                 Ok(Self::new(verb, self.schema, source, None, self.interrupt))
             }
             Err(error) => {

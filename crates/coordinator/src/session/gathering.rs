@@ -13,7 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use parking_lot::Mutex;
-use pivotwell_catalog::{AsOf, Author, Catalog, Change, Layout, Scope, Table, is_conflict, not_gathered};
+use pivotwell_catalog::{
+    AsOf, Author, Catalog, Change, Layout, Scope, Table, is_conflict, not_gathered,
+};
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 use tokio::sync::oneshot;
 

@@ -55,7 +55,14 @@ impl Record {
     pub fn of(engine: &Arc<Engine>, term: Term, user: String, recoverable: bool) -> Self {
         engine.metrics.queries_running.inc();
         let owned = engine.driver.terms.begin(term, user, recoverable);
-        Self { engine: engine.clone(), id: term.query, owned, whole_read: Arc::default(), began: Instant::now(), ended: false }
+        Self {
+            engine: engine.clone(),
+            id: term.query,
+            owned,
+            whole_read: Arc::default(),
+            began: Instant::now(),
+            ended: false,
+        }
     }
 
     /// For an export. Fails if the catalog has given it up, as after a long pause of its coordinator.

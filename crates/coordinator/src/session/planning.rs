@@ -222,16 +222,27 @@ impl Planning {
     /// `None` if the table exists, and the statement is content with that.
     pub async fn plan_write(self, may_gather: bool) -> Result<Option<Writing>> {
         let restore = |write: SentWrite, tables: &TableServer| {
-            let SentWrite { creates, layout, rows, if_not_exists, modifying, returning, computed, views } =
-                write;
+            let SentWrite {
+                creates,
+                layout,
+                rows,
+                if_not_exists,
+                modifying,
+                returning,
+                computed,
+                views,
+            } = write;
             let change = match creates {
                 Some(NewTable { definition, alters: Some((old, changes)), .. }) => {
                     let (layout, reason) = (layout.clone(), pivotwell_catalog::Refill::Alter);
                     Change::Refill { old, definition, layout, reason, changes }
                 }
-                Some(NewTable { definition, replace, keeps_copies, .. }) => {
-                    Change::Create { definition, layout: layout.clone().into(), replace, keeps_copies }
-                }
+                Some(NewTable { definition, replace, keeps_copies, .. }) => Change::Create {
+                    definition,
+                    layout: layout.clone().into(),
+                    replace,
+                    keeps_copies,
+                },
                 None => Change::Append(tables.written()?),
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
@@ -284,7 +295,12 @@ impl Planning {
     }
 
     /// The transaction rests on the rows that a client or a file gets.
-    fn note_query(&self, tables: &TableServer, Lowered { query, .. }: &Lowered, receiver: Receiver) {
+    fn note_query(
+        &self,
+        tables: &TableServer,
+        Lowered { query, .. }: &Lowered,
+        receiver: Receiver,
+    ) {
         let statement = &self.inputs.statement;
         if statement.is_internal || matches!(statement.command, Command::Explain { .. }) {
             return;

@@ -152,7 +152,7 @@ impl Statement {
             parameter_count,
             may_act,
             may_read: None,
- is_internal: false,
+            is_internal: false,
             batched_rows: None,
         }
     }
@@ -181,7 +181,7 @@ impl Statement {
                 parameter_count: 0,
                 may_act: false,
                 may_read: None,
- is_internal: false,
+                is_internal: false,
                 batched_rows: None,
             });
         }
@@ -196,7 +196,7 @@ impl Statement {
                 parameter_count: 0,
                 may_act: false,
                 may_read: None,
- is_internal: false,
+                is_internal: false,
                 batched_rows: None,
             });
         }

@@ -76,7 +76,12 @@ impl Writer {
             (self.tables.clone(), table.clone(), layout.clone(), strays.to_vec());
         let planning = self.engine.threads.run(async move {
             let schema = file_schema(&table.schema, &layout);
-            tables.sorted_rows_of(table, &layout, files, field).await?.writing(target, schema, None, Vec::new())
+            tables.sorted_rows_of(table, &layout, files, field).await?.writing(
+                target,
+                schema,
+                None,
+                Vec::new(),
+            )
         });
         let mut totals = Totals::default();
         let sorting = async {

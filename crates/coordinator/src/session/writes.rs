@@ -161,7 +161,8 @@ impl Session {
             None => self.writer(statement).await?,
         };
         let catalog = self.tables().catalog().clone();
-        let (mut as_of, mut notice, mut limit, planning) = (AsOf::default(), None, None, plan(self));
+        let (mut as_of, mut notice, mut limit, planning) =
+            (AsOf::default(), None, None, plan(self));
         let planned = writer.plan(async {
             let latest = async move {
                 catalog.refresh()?;
@@ -255,11 +256,7 @@ impl Writer {
 
     /// It was `planned` on the tables `as_of` then, or later. If it fails, or planning has, the
     /// history is told.
-    pub async fn run_as_of(
-        self,
-        as_of: AsOf,
-        planned: Result<Option<Writing>>,
-    ) -> Result<Staged> {
+    pub async fn run_as_of(self, as_of: AsOf, planned: Result<Option<Writing>>) -> Result<Staged> {
         let mut totals = Totals::default();
         let creates = matches!(
             planned,

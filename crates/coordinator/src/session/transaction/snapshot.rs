@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pivotwell_catalog::{Catalog, Contents, Manifest, Manifests, RelationKind, Table, conflict};
 use pivotwell_protocol::Result;
-use pivotwell_sql::tables::remote::{Listings, RemoteTables};
+use pivotwell_sql::tables::remote::Listings;
 
 use crate::session::resolver::ViewVersions;
 

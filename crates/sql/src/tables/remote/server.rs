@@ -165,7 +165,8 @@ impl TableServer {
     /// Tells the transaction that `query` is about to read those tables.
     pub fn note_query(&self, query: &Query, reading: Reading) -> WholeRead {
         let (catalog, revision) = (self.tables.catalog(), self.pinned_as_of.unwrap_or_default());
-        let (tables, whole) = (self.pinned.iter().map(|it| &**it.table()), query.tables_read_whole());
+        let (tables, whole) =
+            (self.pinned.iter().map(|it| &**it.table()), query.tables_read_whole());
         catalog.note_query(tables.clone(), reading, revision);
         let whole = tables.filter(|table| whole.iter().any(|it| it.name == table.definition.name));
         catalog.whole_read(whole.map(|it| it.id).collect(), revision)
