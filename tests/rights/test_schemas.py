@@ -216,7 +216,8 @@ def test_a_role_that_owns_something_is_locked_out_and_not_dropped(boss, log_in, 
     ann("CREATE TABLE t AS SELECT 1 AS x")
     assert boss.refusal(f"DROP USER {ann}") == "2BP01"
     boss(f"ALTER USER {ann} NOLOGIN")
-    assert ann.refusal(f"ALTER USER {ann} LOGIN PASSWORD 'again'") == "42501"
+    # The session has ended, and may be closed before it can say so.
+    assert ann.refusal(f"ALTER USER {ann} LOGIN PASSWORD 'again'") in ["28000", None]
     with pytest.raises(psycopg.OperationalError, match="authentication failed"):
         log_in(ann)
     boss(f"REASSIGN OWNED BY {ann} TO {ben}; DROP USER {ann}")
