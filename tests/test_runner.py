@@ -70,13 +70,13 @@ def test_data_is_made_again_by_a_generator_that_has_changed(tmp_path, generator)
 
 
 def test_long_tests_come_first_and_short_neighbours_stay_together(tmp_path):
-    measured = {"a.py::x[1]": 1.0, "a.py::x[2]": 3.0, "b.py::long": 100.0, "b.py::y": 5.0}
+    measured = {"a.py::x[1]": 0.1, "a.py::x[2]": 0.3, "b.py::long": 100.0, "b.py::y": 5.0}
     known = durations.Durations(tmp_path / "durations.txt")
     known.update(measured)
     known.save(tmp_path / "durations.txt")
     known = durations.Durations(tmp_path / "durations.txt")
     batches = durations.longest_first([*measured, "c.py::new"], known, processes=1)
-    expected = [["b.py::long"], ["b.py::y"], ["a.py::x[1]", "a.py::x[2]"], ["c.py::new"]]
+    expected = [["b.py::long"], ["b.py::y"], ["c.py::new"], ["a.py::x[1]", "a.py::x[2]"]]
     assert [it.tests for it in batches] == expected
 
 

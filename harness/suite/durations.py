@@ -1,6 +1,6 @@
 """How long the Python tests take, and the batches in which they are handed out.
 
-The times only decide the order. A test that has none still runs, and counts as a short one.
+The times only decide the order. A test that has none still runs.
 """
 
 import itertools
@@ -14,9 +14,9 @@ from harness import paths
 
 RECORDED = paths.ROOT / "tests" / "durations.txt"
 
-_HEADER = "# Seconds for each case of the slower tests. See README.md for how to renew this.\n"
-_LEAST_RECORDED_SECONDS = 0.5
-_UNRECORDED_SECONDS = 0.15
+_HEADER = "# Seconds a case, for each slow test and for the rest of each file. See README.md.\n"
+_SLOW_SECONDS = 1
+_UNRECORDED_SECONDS = 2
 #: A longer batch shares its module's cluster among more tests, and a shorter one ends a run evenly.
 _BATCH_SECONDS = 30
 
@@ -30,25 +30,30 @@ def function_of(test: str) -> str:
 
 
 class Durations:
-    """The mean time of each test function's cases."""
+    """The mean time of a case: for each slow function, and for the other functions of each file."""
 
     def __init__(self, path: Path = RECORDED) -> None:
         lines = path.read_text().splitlines() if path.exists() else []
         fields = (line.split() for line in lines if not line.startswith("#"))
-        self._seconds = {function: float(seconds) for seconds, function in fields}
+        self._seconds = {name: float(seconds) for seconds, name in fields}
 
     def of(self, test: str) -> float:
-        return self._seconds.get(function_of(test), _UNRECORDED_SECONDS)
+        of_its_file = self._seconds.get(file_of(test), _UNRECORDED_SECONDS)
+        return self._seconds.get(function_of(test), of_its_file)
 
     def update(self, measured: Mapping[str, float]) -> None:
-        cases = defaultdict(list)
+        functions, pooled = defaultdict(list), defaultdict(list)
         for test, seconds in measured.items():
-            cases[function_of(test)].append(seconds)
-        self._seconds |= {function: statistics.mean(it) for function, it in cases.items()}
+            functions[function_of(test)].append(seconds)
+        for function, cases in functions.items():
+            self._seconds.pop(function, None)
+            is_slow = statistics.mean(cases) >= _SLOW_SECONDS
+            pooled[function if is_slow else file_of(function)] += cases
+        self._seconds |= {name: statistics.mean(cases) for name, cases in pooled.items()}
 
     def save(self, path: Path) -> None:
-        slow = (it for it in sorted(self._seconds.items()) if it[1] >= _LEAST_RECORDED_SECONDS)
-        path.write_text(_HEADER + "".join(f"{seconds:5.1f} {name}\n" for name, seconds in slow))
+        lines = (f"{seconds:6.2f} {name}\n" for name, seconds in sorted(self._seconds.items()))
+        path.write_text(_HEADER + "".join(lines))
 
 
 @dataclass
@@ -82,6 +87,6 @@ def longest_first(tests: Iterable[str], durations: Durations, processes: int) ->
 
 def shortest_first(tests: Iterable[str], durations: Durations) -> list[Batch]:
     """The order that runs the most tests in a given time. Each file's short tests stay together."""
-    ranked = sorted(tests, key=lambda it: (file_of(it), durations.of(it) >= 1))
+    ranked = sorted(tests, key=lambda it: (file_of(it), durations.of(it) >= _SLOW_SECONDS))
     made = batches(ranked, durations, most_seconds=5)
     return sorted(made, key=lambda it: it.seconds / len(it.tests))
