@@ -139,6 +139,12 @@ fn faults(cluster: &mut Cluster, figures: &mut Figures) {
         (0..workers.min(16)).map(|n| (calm.mul_f64(0.3 + 0.12 * n as f64), 0, Fault::Restart));
     let scenes = [
         ("pauses", every(Duration::from_secs(10), &[pause])),
+        ("pauses every 5 s", every(Duration::from_secs(5), &[pause])),
+        (
+            "pauses of 3 s in 5",
+            every(Duration::from_secs(5), &[Fault::Pause(Duration::from_secs(3))]),
+        ),
+        ("frozen at 50%", at(0.5, 1, Fault::Pause(100 * calm))),
         ("frozen at 60%", at(0.6, 1, Fault::Pause(100 * calm))),
         ("slow holder", at(0.0, 1, Fault::SlowToServe(0.03))),
         ("loss at 50%", at(0.5, 1, Fault::Kill)),

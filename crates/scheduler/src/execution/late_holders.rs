@@ -106,7 +106,7 @@ impl QueryExecution {
         }
         for holder in self.stalls.take_forgiven(cx.now) {
             if cx.is(holder, Liveness::Active) && !self.stalls.keeps_stalling(holder) {
-                self.call_off_second_sources(cx, holder, DiscardReason::WorkerSlow);
+                self.call_off_second_sources(cx, holder);
             }
         }
         for holder in self.stalls.take_pardoned(cx.now) {
@@ -225,19 +225,14 @@ impl QueryExecution {
         self.ledger.restore_outputs(worker);
         match self.stalls.keeps_stalling(worker) {
             true => drop(self.ledger.lose_outputs(worker, Loss::Avoided)),
-            false => self.call_off_second_sources(cx, worker, DiscardReason::WorkerSilent),
+            false => self.call_off_second_sources(cx, worker),
         }
     }
 
-    /// No slice is retried for this, since its first source stands.
-    fn call_off_second_sources(
-        &mut self,
-        cx: &mut Context<'_>,
-        holder: WorkerId,
-        why: DiscardReason,
-    ) {
+    /// They have lost the race with their first sources, so no slice counts as retried.
+    fn call_off_second_sources(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
         let needless = self.ledger.call_off_second_sources(holder);
-        self.dismiss(cx, needless, why);
+        self.dismiss(cx, needless, DiscardReason::Outrun);
     }
 
     /// `worker` has spoken again, and has `lost` so much time to one stall after another. Once that is as

@@ -37,7 +37,9 @@ impl Ledger {
                 (
                     Selection::Buckets(buckets) | Selection::Shares { buckets, .. },
                     Some(exchange),
-                ) => exchange.hot_buckets.0.range(buckets.touched()).any(|(_, held)| has_much(held)),
+                ) => {
+                    exchange.hot_buckets.0.range(buckets.touched()).any(|(_, held)| has_much(held))
+                }
                 _ => false,
             };
         let stage = &self.stages[&reader.stage].stage;

@@ -3,7 +3,7 @@
 mod late_holders;
 mod losses;
 mod precautions;
-mod suspicions;
+mod stalls;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -205,7 +205,19 @@ impl Story {
     }
 
     fn finish(&mut self, worker: WorkerId, task: &Task) {
-        self.finish_with(worker, task, FEW_ROWS);
+        let rows = self.rows_copied_by(task).unwrap_or(FEW_ROWS.rows);
+        self.finish_with(worker, task, Size { rows, ..FEW_ROWS });
+    }
+
+    /// A replica must have as many rows as its original.
+    fn rows_copied_by(&self, task: &Task) -> Option<Rows> {
+        let Some(Piece::Blocks(read)) = task.slice.pieces.first() else { return None };
+        let manifests = self.orders.iter().rev().filter_map(|(_, order)| match order {
+            Order::Seal { manifest, .. } if manifest.exchange == read.exchange => Some(manifest),
+            _ => None,
+        });
+        let original = manifests.filter_map(|it| it.locate(&read.outputs)).next()?.first()?;
+        (read.exchange == task.fragment.sink.exchange).then_some(original.rows)
     }
 
     fn finish_with(&mut self, worker: WorkerId, task: &Task, size: Size) {

@@ -24,18 +24,32 @@ impl Story {
 
     /// A second passes in which the `readers` wait for `holder`, and the `heard` send heartbeats.
     fn stall(&mut self, readers: &[WorkerId], holder: WorkerId, heard: &[WorkerId]) {
-        for tenth in 1..=10 {
-            self.now += Duration::from_millis(100);
-            for &worker in heard {
-                let stall = Stall { waited: Duration::from_millis(100 * tenth), is_lagging: true };
-                let holder = holder.to_string();
-                let reader = StalledReader { query: QUERY, attempt: None, holder, stall };
-                let stalled_readers = Vec::from_iter(readers.contains(&worker).then_some(reader));
-                let beat = Heartbeat { stalled_readers, ..Heartbeat::default() };
-                self.step(Event::Reported { worker, report: Report::Heartbeat(beat) });
-            }
-            self.step(Event::Tick);
+        self.stall_for(10, readers, holder, heard);
+    }
+
+    /// The same for so many `tenths` of a second.
+    fn stall_for(
+        &mut self,
+        tenths: u64,
+        readers: &[WorkerId],
+        holder: WorkerId,
+        heard: &[WorkerId],
+    ) {
+        (1..=tenths).for_each(|tenth| self.stall_on(tenth, readers, holder, heard));
+    }
+
+    /// The stall goes on for its next `tenth`.
+    fn stall_on(&mut self, tenth: u64, readers: &[WorkerId], holder: WorkerId, heard: &[WorkerId]) {
+        self.now += Duration::from_millis(100);
+        for &worker in heard {
+            let stall = Stall { waited: Duration::from_millis(100 * tenth), is_lagging: true };
+            let holder = holder.to_string();
+            let reader = StalledReader { query: QUERY, attempt: None, holder, stall };
+            let stalled_readers = Vec::from_iter(readers.contains(&worker).then_some(reader));
+            let beat = Heartbeat { stalled_readers, ..Heartbeat::default() };
+            self.step(Event::Reported { worker, report: Report::Heartbeat(beat) });
         }
+        self.step(Event::Tick);
     }
 
     fn cancelled(&self) -> Vec<AttemptId> {
@@ -154,12 +168,42 @@ fn an_attempt_on_a_silent_worker_is_waited_for_as_long_as_it_had_run() {
 }
 
 #[test]
-fn a_worker_that_failed_a_task_is_tried_again_after_a_minute() {
-    let (mut story, _, others) = Story::in_long_probe();
+fn a_reader_waits_for_a_silent_holder_three_times_as_long_as_it_had_worked() {
+    let (mut story, holder) = Story::in_mid_probe_of(false);
+    let readers: Vec<_> = WORKERS.into_iter().filter(|&it| it != holder).collect();
+    let probes = story.running.iter().filter(|it| it.0 != holder);
+    let probes: Vec<_> = probes.map(|(_, task)| task.attempt).collect();
+    story.hear_only(&WORKERS);
+    let given_up =
+        |story: &Story| story.cancelled().iter().filter(|it| probes.contains(it)).count();
+    story.stall_for(29, &readers, holder, &readers);
+    assert_eq!(given_up(&story), 0);
+    story.stall_on(30, &readers, holder, &readers);
+    assert_eq!(given_up(&story), probes.len());
+}
+
+#[test]
+fn after_a_false_alarm_a_silent_worker_has_a_grace_of_twice_that_silence() {
+    let (mut story, holder, readers) = Story::in_long_probe();
+    story.stall_for(9, &readers, holder, &readers);
+    (0..2).for_each(|_| story.hear_only(&WORKERS));
+    let tasks = story.running.len();
+    story.stall_for(19, &readers, holder, &readers);
+    assert_eq!((story.running.len(), story.faults_of(holder)), (tasks, vec![SILENT.into()]));
+    story.stall_on(20, &readers, holder, &readers);
+    assert_eq!(story.faults_of(holder), [SILENT; 2]);
+}
+
+#[test]
+fn a_worker_that_failed_a_task_is_tried_again_once_the_query_has_got_on() {
+    let (mut story, holder, others) = Story::in_long_probe();
     let [task, _] = [(); 2].map(|()| story.take(others[0]));
     story.end(others[0], &task, Err(Failure::Worker(Error::new(SqlState::IO_ERROR, "a disk"))));
-    while story.running.iter().all(|it| it.0 != others[0]) && story.now.as_secs() < 100 {
-        story.hear_only(&WORKERS);
-    }
-    assert_eq!(story.now.as_secs(), 70);
+    let is_tried = |story: &Story| story.running.iter().any(|it| it.0 == others[0]);
+    (0..60).for_each(|_| story.hear_only(&WORKERS));
+    assert!(!is_tried(&story));
+    let task = story.take(holder);
+    story.finish(holder, &task);
+    story.hear_only(&WORKERS);
+    assert!(is_tried(&story));
 }

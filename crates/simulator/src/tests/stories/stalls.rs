@@ -51,16 +51,6 @@ fn n14_a_replaced_output_is_kept_until_its_last_reader_has_ended() {
 }
 
 #[test]
-fn a_reader_waits_for_a_silent_holder_no_longer_than_it_had_worked() {
-    let (mut story, others, mut probes) = Story::with_a_silent_holder();
-    story.hear_only(&others);
-    assert_eq!(story.cancelled, []);
-    story.hear_only(&others);
-    probes.retain(|(worker, _)| others.contains(worker));
-    assert_eq!(story.cancelled, Vec::from_iter(probes.iter().map(|(_, probe)| probe.attempt)));
-}
-
-#[test]
 fn big1_a_worker_whose_disk_was_full_is_tried_again_and_later_each_time() {
     let (mut story, [full, other, _]) = (Story::in_mid_probe(), WORKERS);
     let waits = [(); 3].map(|()| {
