@@ -6,7 +6,7 @@ use bytes::{Buf, BytesMut};
 use pgwire::messages::response::NoticeResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 pub use pivotwell_coordinator::pg_types::check_text;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::OwnedSemaphorePermit;
 
