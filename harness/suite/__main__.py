@@ -111,7 +111,8 @@ class WholeRun:
         return False
 
     def _clippy(self, sources: Path) -> None:
-        command = ["cargo", "clippy", "--quiet", *_RELEASE, "--all-targets", "--", "-D", "warnings"]
+        command = ["cargo", "clippy", "--quiet", *_RELEASE, "--all-targets", "--keep-going"]
+        command += ["--", "-D", "warnings"]
         target = {"CARGO_TARGET_DIR": str(cache.folder() / "lints")}
         self._steps.run("clippy", command, sources, target)
 

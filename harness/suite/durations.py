@@ -42,9 +42,10 @@ class Durations:
         return self._seconds.get(function_of(test), of_its_file)
 
     def update(self, measured: Mapping[str, float]) -> None:
-        functions, pooled = defaultdict(list), defaultdict(list)
+        functions = defaultdict(list)
         for test, seconds in measured.items():
             functions[function_of(test)].append(seconds)
+        pooled: dict[str, list[float]] = defaultdict(list)
         for function, cases in functions.items():
             self._seconds.pop(function, None)
             is_slow = statistics.mean(cases) >= _SLOW_SECONDS
