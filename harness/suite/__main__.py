@@ -118,7 +118,7 @@ class WholeRun:
 
     def _lints(self) -> None:
         run, npm = self._steps.run, ["npm", "--prefix", "console"]
-        run("rustfmt", ["cargo", "fmt", "--all", "--check"], ROOT)
+        run("rustfmt", ["cargo", "fmt", "--all", "--check", "--", "--color=never"], ROOT)
         run("ruff format", [_PYTHON, "-m", "ruff", "format", "--check", "."], ROOT)
         run("ruff", [_PYTHON, "-m", "ruff", "check", "."], ROOT)
         install = ["ci", "--ignore-scripts", "--prefer-offline", "--no-audit", "--no-fund"]

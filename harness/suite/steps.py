@@ -11,8 +11,8 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-#: How pytest and Cargo name a test that has failed.
-_FAILURE = re.compile(r"(FAILED|ERROR) \S+\.py|test .* \.\.\. FAILED$|error: test failed")
+#: How pytest and Cargo name what has failed.
+_FAILURE = re.compile(r"(FAILED|ERROR) \S+\.py|test .* \.\.\. FAILED$|error[:[]|Diff in ")
 _PYTEST_RESULT = re.compile(r"(\d+ \w+, )*\d+ \w+ in [\d.]+s")
 _CARGO_RESULT = re.compile(r"test result: \w+\. (\d+) passed; (\d+) failed")
 _NAMED_FAILURES = 40
@@ -68,15 +68,17 @@ class Steps:
         with open(self._logs / f"{name.replace(' ', '-')}.log", "w", buffering=1) as log:
 
             def hear(line: str) -> None:
-                step.lines.append(line)
                 print(line, file=log)
-                if shows and shows(line):
+                if shows is None:
+                    step.lines.append(line)
+                elif shows(line):
+                    step.lines.append(line)
                     self.say(line)
 
             try:
                 code = self._execute(command, folder, environment or {}, hear)
             except OSError as error:
-                hear(f"{command[0]} did not run: {error}")
+                hear(f"error: {command[0]} did not run: {error}")
         step.ended, step.has_passed = self.seconds, code in good_codes
         unseen = [] if shows or step.has_passed else step.lines
         verdict = "passed" if step.has_passed else f"FAILED with code {code}"
