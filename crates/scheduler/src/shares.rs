@@ -226,12 +226,15 @@ impl Shares {
         let (need, overdue) =
             (account.need.whole().as_secs_f64(), (account.forgone + beyond).as_secs_f64());
         let aged = if overdue > 0.0 { need * need / (need + overdue) } else { need };
-        let overtaking = MOST_OVERTAKING * OVERTAKING_WHEN_LATE.powf(account.lateness(self.totals));
+        let lateness = account.lateness(self.totals);
+        let overtaking = MOST_OVERTAKING * OVERTAKING_WHEN_LATE.powf(lateness);
         let least = aged * f64::from(user.open) / overtaking;
         // To hold up a query that wants little more would gain the others next to nothing.
         let rest = account.need.wanted.as_secs_f64() / need.max(f64::MIN_POSITIVE);
-        // A long query catches up with the head start as it falls behind its share by its whole length.
-        let behind = (beyond.as_secs_f64() / need.max(f64::MIN_POSITIVE)).min(1.0).powi(2);
+        // A long query catches up with the head start as it falls behind its share by its whole length,
+        // or as it is overtaken. The clock of its share hardly moves among ever new users.
+        let behind = beyond.as_secs_f64() / need.max(f64::MIN_POSITIVE);
+        let behind = behind.max(lateness).min(1.0).powi(2);
         let setback =
             HEAD_START.powf(1.0 - account.need.shortness(slots).max(behind) * user.modesty());
         let seconds = owed.max(least) * rest.sqrt() * setback / f64::from(slots.max(1));

@@ -92,10 +92,10 @@ impl QueryExecution {
         !self.ledger.wanting().is_empty() && !held && allowed
     }
 
-    /// How many tasks it may send a worker whose slots are full. The readers of a late holder may have all
-    /// the usual places, so there is one more for what they wait for.
+    /// How many tasks it may send a worker whose slots are full. Readers that have yet to find their
+    /// holder late may have all the usual places, so there is one more for the first second source.
     pub fn most_beside_slots(&self) -> usize {
-        1 + usize::from(self.stalls.does_without_any())
+        1 + usize::from(self.stalls.does_without_any() && !self.ledger.runs_a_second_source())
     }
 
     /// What holds an admitted query up.

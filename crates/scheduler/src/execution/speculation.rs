@@ -49,12 +49,14 @@ impl QueryExecution {
         }
     }
 
-    /// In seconds, if `attempt` is a short query's only one at its slice, and its worker has gone quiet.
+    /// In seconds, if `attempt` is the only one at its slice, and its worker is silent. For a short query
+    /// it is enough that the worker has gone quiet.
     fn time_on_a_quiet_worker(&self, cx: &Context<'_>, attempt: &Attempt) -> Option<f64> {
         let state = &self.ledger.slice(attempt.stage, attempt.slice).state;
+        let is_short = || cx.shares.length(self.term.query, cx.workers.slots()) != Length::Long;
         let is_at_risk = cx.workers.get(attempt.worker)?.is_quiet(cx.now)
             && matches!(state, SliceState::Running { attempts } if attempts.len() == 1)
-            && cx.shares.length(self.term.query, cx.workers.slots()) != Length::Long;
+            && (cx.is(attempt.worker, Liveness::Silent) || is_short());
         is_at_risk.then(|| (cx.now - attempt.started_at).as_secs_f64())
     }
 

@@ -121,6 +121,10 @@ impl Ledger {
         self.second_sources.get(&(stage, slice)).map(|first| first.holder)
     }
 
+    pub fn runs_a_second_source(&self) -> bool {
+        self.attempts.values().any(|it| self.second_sources.contains_key(&(it.stage, it.slice)))
+    }
+
     pub fn has_second_sources_for(&self, holder: WorkerId) -> bool {
         self.second_sources.values().any(|first| first.holder == holder)
     }

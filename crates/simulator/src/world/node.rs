@@ -473,7 +473,10 @@ impl World {
         }
         if self.nodes[node].filling_disk.take_if(|queries| queries.len() > 1).is_some() {
             self.coverage.note("a disk was full");
-            outcome = Err(Failure::Query(Error::new(SqlState::DISK_FULL, "no room")));
+            // The query has filled the disk itself, or has been evicted for another.
+            let failure =
+                if task.attempt.0.is_multiple_of(2) { Failure::Outgrown } else { Failure::Query };
+            outcome = Err(failure(Error::new(SqlState::DISK_FULL, "no room")));
         }
         if outcome.is_ok() && self.poison.is_some_and(|poison| poison.is_in(task)) {
             outcome = Err(Failure::Fatal(Error::internal("poison")));
