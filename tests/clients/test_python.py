@@ -124,6 +124,9 @@ def test_gap7_pandas_writes_a_frame_with_its_index(own_cluster):
         db.execute("CREATE UNIQUE INDEX by_id ON frame (id)")
         assert outcome(db, "INSERT INTO frame VALUES (2, 8)") == "23505"
         assert outcome(db, "CREATE INDEX i ON frame (missing)") == "42703"
+        assert outcome(db, "CREATE INDEX i ON frame (id) INCLUDE (missing)") == "42703"
+        db.execute("CREATE INDEX ON frame USING gist (id int8_ops DESC) INCLUDE (id)")
+        db.execute("CREATE INDEX ON frame (id) WITH (fillfactor = 70)")
         assert outcome(db, "CREATE INDEX i ON missing (id)") == "42P01"
 
 

@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId};
+use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId};
 use pivotwell_replication::{ReplicaSet, has_leapt};
 use pivotwell_snapshot::WrittenFile;
 
 use super::{ManifestStore, Manifests, REVISION};
-use crate::{Cached, Catalog, Transaction, values};
+use crate::{Actor, Cached, Catalog, Transaction, values};
 
 /// The counter that has the revision at which a row of `disks` last changed.
 pub(crate) const DISKS_CHANGED: &str = "disks changed";
@@ -202,10 +202,10 @@ impl Catalog {
         self.database().read(|db| Ok(db.value::<u64>(sql, &values![name])? > Some(0)))
     }
 
-    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<()> {
+    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Actor) -> Result<()> {
         self.commit_change(|db| {
             let directory = self.0.directory.within(db)?;
-            directory.users.current(by)?.require_admin("retire or resume a worker")?;
+            directory.principal(by)?.require_admin("retire or resume a worker")?;
             mark_retiring(db, worker, retiring, db.advance(REVISION, 1)?)
         })
     }

@@ -196,7 +196,7 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
         let changes: [&dyn Fn() -> Result<()>; 4] = [
             &|| catalog.manifest_store().note_changes_of(&[Arc::default()]),
             &|| catalog.manifest_store().note_changes_of(std::slice::from_ref(&successor)),
-            &|| catalog.set_retiring("", true, &Identity::trusted("ada")),
+            &|| catalog.set_retiring("", true, &Identity::trusted("ada").into()),
             &|| catalog.manifest_store().note_disks(&[], &[DiskId::default()]),
         ];
         for change in changes {
@@ -204,7 +204,7 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
             change().unwrap();
             let outcome = commit_as(&catalog, checked, Change::Append(table.clone()), &[3]);
             assert_eq!(outcome, Err(disks_changed()));
-            catalog.set_retiring("", false, &Identity::trusted("ada")).unwrap();
+            catalog.set_retiring("", false, &Identity::trusted("ada").into()).unwrap();
         }
         assert_eq!(parts(&catalog)[0], [1, 2]);
     });

@@ -83,6 +83,11 @@ impl Session {
         self.variables.actor(&self.identity, &self.temporary_schema.name)
     }
 
+    /// For a deed that is checked by what has committed, which may lack the session's temporary tables.
+    pub(super) fn administrator(&self) -> Actor {
+        Actor { has_temporary_relations: false, ..self.actor() }
+    }
+
     /// Returns the user as they are now.
     pub(super) async fn authorize(&self, statement: &Statement) -> Result<Identity> {
         let identity = match statement.command {
@@ -130,8 +135,7 @@ impl Engine {
         if actor.role.is_none() {
             return identity.require_admin(deed);
         }
-        let (catalog, actor) =
-            (self.catalog().clone(), Actor { role: actor.role.clone(), ..identity.into() });
+        let (catalog, actor) = (self.catalog().clone(), actor.clone());
         let asking =
             async move { catalog.refresh().and_then(|()| catalog.directory()?.principal(&actor)) };
         self.threads.run(asking).await?.require_admin(deed)

@@ -136,7 +136,7 @@ impl Session {
             unwanted,
             verdict: verdict.clone(),
             proof,
-            author: self.actor(),
+            author: self.administrator(),
             part_sizes,
             publication: self.publication(),
         };

@@ -42,7 +42,7 @@ pub(super) const INCOMPLETE_TABLES: [&str; 2] = ["incomplete_table", "missing_fi
 
 impl Session {
     pub(super) async fn retire(&self, worker: String, retiring: bool) -> Result<&'static str> {
-        let (storage, by) = (&self.engine.storage, self.identity.clone());
+        let (storage, by) = (&self.engine.storage, self.administrator());
         self.interrupt.guard(StoredFiles::check(storage)).await?;
         match storage.prepare_retiring(worker.clone(), retiring, by.clone()).await? {
             true => storage.await_commit_quorum().await?,
@@ -52,7 +52,7 @@ impl Session {
     }
 
     pub(super) async fn accept_catalog(&self) -> Result<Answer> {
-        let (storage, actor) = (&self.engine.storage, self.actor());
+        let (storage, actor) = (&self.engine.storage, self.administrator());
         loop {
             let preparing = async {
                 let acceptance = storage.prepare_acceptance().await?;

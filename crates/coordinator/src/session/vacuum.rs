@@ -72,6 +72,7 @@ impl Vacuum {
         Ok(relations
             .iter()
             .filter_map(|it| catalog.table(&directory.name_of(it).to_string()))
+            .filter(|it| !self.tables.is_empty() || it.definition.check_readable().is_ok())
             .collect())
     }
 }

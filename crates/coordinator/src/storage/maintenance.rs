@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use pivotwell_catalog::{LEASE, Manifests, is_uncommitted};
+use pivotwell_catalog::{Actor, LEASE, Manifests, is_uncommitted};
 use pivotwell_protocol::{
-    CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory,
+    CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Inventory,
     InventoryScope, Result, SqlState,
 };
 use pivotwell_replication::{Epochs, Fate, ReplicaSet};
@@ -150,7 +150,7 @@ impl Storage {
         &self,
         worker: String,
         retiring: bool,
-        by: Identity,
+        by: Actor,
     ) -> Result<bool> {
         let checking = self.blocking(move |storage| {
             storage.0.catalog.refresh()?;
@@ -159,7 +159,7 @@ impl Storage {
                 return Ok(false);
             }
             storage.check_can_do_without(&worker)?;
-            storage.0.catalog.users()?.current(&by)?.require_admin("retire a worker")?;
+            storage.0.catalog.directory()?.principal(&by)?.require_admin("retire a worker")?;
             storage.give_up_replica(&worker)
         });
         checking.await
@@ -167,7 +167,7 @@ impl Storage {
 
     /// From now on the worker is given no copies, and those that it has move to the others. Or else
     /// it takes its share again.
-    pub async fn set_retiring(&self, worker: String, retiring: bool, by: Identity) -> Result<()> {
+    pub async fn set_retiring(&self, worker: String, retiring: bool, by: Actor) -> Result<()> {
         self.blocking(move |storage| {
             let catalog = &storage.0.catalog;
             catalog.refresh()?;

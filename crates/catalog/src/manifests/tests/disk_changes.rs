@@ -41,7 +41,7 @@ fn every_change_of_a_disk_reaches_another_coordinator_and_a_replica() {
             assert!(recover(&old, &replica).unwrap());
             assert_eq!(workers(&old), wanted);
         };
-        let (store, admin) = (catalog.manifest_store(), Identity::trusted("admin"));
+        let (store, admin) = (catalog.manifest_store(), Identity::trusted("admin").into());
         expect("");
         store.note_disks(&[holder(1, "a"), holder(2, "b"), holder(3, "c")], &[]).unwrap();
         expect("a b c");

@@ -3,6 +3,7 @@
 //! Every file has the least and greatest value of each column already, and scans skip by those. So
 //! an index builds nothing. It is recorded, so that tools find it again. A unique one becomes a key.
 
+use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use pivotwell_catalog::{DirectoryChange, Need, QualifiedName, WrittenName};
 use pivotwell_dialect::quote_identifier;
@@ -16,6 +17,8 @@ pub struct CreateIndex {
     name: Option<String>,
     table: WrittenName,
     columns: Vec<String>,
+    /// Those of `INCLUDE`, which must only exist.
+    included: Vec<String>,
     is_unique: bool,
     if_not_exists: bool,
 }
@@ -32,22 +35,43 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     words.expect("ON")?;
     words.take("ONLY");
     let table = words.relation()?;
-    let _ = ["USING BTREE", "USING HASH", "USING BRIN"].into_iter().any(|it| words.take(it));
+    if words.take("USING") {
+        words.name()?;
+    }
     let columns = words.bracketed(|words| {
         let column = words.name();
+        // A class of operators could make other values equal.
+        if !is_unique && !["ASC", "DESC", "NULLS"].into_iter().any(|it| words.peek(it)) {
+            let _ = words.dotted();
+        }
         let _ = words.take("ASC") || words.take("DESC");
         let _ = words.take("NULLS FIRST") || words.take("NULLS LAST");
         column
     });
+    let included = if words.take("INCLUDE") { words.bracketed(Words::name)? } else { Vec::new() };
+    let _ = words.take("NULLS DISTINCT") || !is_unique && words.take("NULLS NOT DISTINCT");
+    if words.take("WITH") {
+        words.bracketed(storage_parameter)?;
+    }
     let columns = columns.ok().filter(|it| !it.is_empty() && words.is_at_end());
     let columns = columns
         .ok_or_else(|| Error::unsupported("this form of CREATE INDEX").with_hint(words.form))?;
-    Ok(Some(Ddl::CreateIndex(CreateIndex { name, table, columns, is_unique, if_not_exists })))
+    let create = CreateIndex { name, table, columns, included, is_unique, if_not_exists };
+    Ok(Some(Ddl::CreateIndex(create)))
+}
+
+/// Such as `fillfactor = 70`. Nothing is built, so none has an effect.
+fn storage_parameter(words: &mut Words) -> Result<()> {
+    words.name()?;
+    if words.skip(&Token::Eq) {
+        words.name().or_else(|_| words.number()).or_else(|_| words.text())?;
+    }
+    Ok(())
 }
 
 impl CreateIndex {
     pub(super) fn run(self, context: &Context) -> Result<Notice> {
-        let (Self { name, table, columns, is_unique, if_not_exists }, directory) =
+        let (Self { name, table, columns, included, is_unique, if_not_exists }, directory) =
             (self, context.directory());
         let relation = directory.find(&context.who, &table)?;
         directory.authorize(&context.who, relation, Need::Ownership)?;
@@ -58,7 +82,10 @@ impl CreateIndex {
         let stem = format!("{}_{}_idx", table.name, columns.join("_"));
         let mut numbered = [stem.clone()].into_iter().chain((1..).map(|it| format!("{stem}{it}")));
         let name = name.or_else(|| numbered.find(is_free)).unwrap_or_default();
-        columns.iter().try_for_each(|it| context.check_column(&table, it).map(drop))?;
+        columns
+            .iter()
+            .chain(&included)
+            .try_for_each(|it| context.check_column(&table, it).map(drop))?;
         let is_wanted = !if_not_exists || is_free(&name);
         if is_wanted && is_unique {
             let (name, columns) =
