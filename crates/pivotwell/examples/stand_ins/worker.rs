@@ -76,7 +76,10 @@ pub async fn serve(
     let (reports, outgoing) = unbounded_channel();
     let outgoing = UnboundedReceiverStream::new(outgoing);
     let (_, mut orders) =
-        control::join(coordinator, hello.clone(), &Allegiance::default(), outgoing, peers).await?;
+        control::join(coordinator, hello.clone(), &Allegiance::default(), outgoing, peers, || {
+            false
+        })
+        .await?;
     let (pace, queries, attempts) = Default::default();
     let mut worker = StandIn { fleet, hello, pace, reports, queries, attempts };
     let mut next_beat = Instant::now();
