@@ -207,7 +207,10 @@ def test_a_finished_read_of_all_rows_stands_in_for_a_count(shared, after):
         (INSERT, "ALTER TABLE t RENAME TO renamed; DROP TABLE renamed"),
         (INSERT, "TRUNCATE t"),
         ("UPDATE t SET n = 4 WHERE n = 3", DROP),
-        ("MERGE INTO t USING (SELECT 4 AS n) s ON false WHEN NOT MATCHED THEN INSERT VALUES (4)", DROP),
+        (
+            "MERGE INTO t USING (SELECT 4 AS n) s ON false WHEN NOT MATCHED THEN INSERT VALUES (4)",
+            DROP,
+        ),
         (f"{INSERT}; ALTER TABLE t ADD COLUMN m int", DROP),
     ],
 )

@@ -167,7 +167,9 @@ def test_sec3_an_export_is_not_published_after_a_demotion(tmp_path):
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_an_export_through_a_gateway_rests_on_the_role_that_its_author_has_set(tmp_path, is_revoked):
+def test_an_export_through_a_gateway_rests_on_the_role_that_its_author_has_set(
+    tmp_path, is_revoked
+):
     export = f"COPY (SELECT * FROM generate_series(1, 5)) TO '{tmp_path}/a.csv'"
     began = "SELECT 1 FROM system.queries WHERE sql LIKE 'COPY%'"
     is_admin = "SELECT is_admin FROM system.users WHERE name = 'admins'"

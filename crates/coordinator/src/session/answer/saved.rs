@@ -35,7 +35,7 @@ pub struct SavedAnswer {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Rest {
-    Query(Position),
+    Query(Box<Position>),
     Rows(Vec<SentBatch>),
     Ended(Result<()>),
     /// Only its own coordinator has its rows.
@@ -106,8 +106,9 @@ impl SavedAnswer {
             }
             _ => self.is_on_a_row = false,
         }
-        if let Rest::Query(Position { rows: read, checkpoint, receipts: Some(receipts), .. }) =
-            &mut self.rest
+        if let Rest::Query(position) = &mut self.rest
+            && let Position { rows: read, checkpoint, receipts: Some(receipts), .. } =
+                &mut **position
         {
             *read += rows;
             *checkpoint = receipts.checkpoint_at(*read);
@@ -134,12 +135,12 @@ impl Answer {
             {
                 let receipts = reader.receipts.get_or_insert_with(|| running.receipts()).clone();
                 let (rows, checkpoint) = (reader.taken, receipts.checkpoint_at(reader.taken));
-                Rest::Query(Position {
+                Rest::Query(Box::new(Position {
                     query: record.id,
                     rows,
                     checkpoint,
                     receipts: Some(receipts),
-                })
+                }))
             }
             State::Open { .. } => Rest::Lost,
         };
@@ -210,7 +211,8 @@ impl Session {
                     .with_detail("If the statement was a transaction by itself, it has committed."))
             }
             Rest::Lost => Err(lost_answer("Only that coordinator had them.")),
-            Rest::Query(Position { query, rows, checkpoint, .. }) => {
+            Rest::Query(position) => {
+                let Position { query, rows, checkpoint, .. } = *position;
                 let from = Bookmark { rows: Rows(rows), checkpoint: Some(checkpoint) };
                 match self.resume(query, from, true).await {
                     Ok(answer) if answer.query.is_none() => Ok(()),
