@@ -45,6 +45,7 @@ pub struct DiskState {
 
 /// A disk that the survey does not name is gone.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every disk is present")]
 pub enum Presence {
     Present(Inventory),
     /// It is expected back, so its copies are not made again yet.
