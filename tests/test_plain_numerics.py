@@ -167,7 +167,7 @@ def test_flight_gives_wide_decimals_if_asked(cluster, engines):
         over_flight(cluster, wide, "SELECT v / 3 FROM amounts WHERE id = 9")
 
 
-def test_q62_by_default_a_computed_value_has_18_digits_and_20_decimals(cluster):
+def test_q62_by_default_a_computed_value_has_18_digits_and_20_decimals(cluster, engines):
     rows = over_flight(cluster, "SELECT 1 / (7e9 * id) FROM amounts WHERE id = 1")
     assert rows[0][0].as_py() == Decimal("0.00000000014285714286")
     with pytest.raises(Exception, match=r"(?s)22003.*decimal256"):
