@@ -165,6 +165,21 @@ def test_n10_nor_does_a_value_that_a_scan_refuses(
     assert below == above
 
 
+def test_n10_nor_does_a_scan_that_tests_the_readers_conditions_first(root, ada, tmp_path):
+    """A scan moves the filters that reject most rows to the front, ahead of the view's own."""
+    path, count = tmp_path / "pay.parquet", 100_000
+    rows = {
+        "team": ["open", "board", "board", "board"] * (count // 4),
+        "pay": [100] * (count - 1) + [73519],
+        "x": ["1"] * (count - 1) + ["n/a"],
+    }
+    pq.write_table(pa.table(rows), path)
+    make_external(root, path, "(team text, pay int, x int)")
+    search(root, ada, "SELECT * FROM outside WHERE team = 'open'")
+    guess = "SELECT pay FROM searched WHERE pay < {} AND x = 2"
+    assert [outcome(ada, guess.format(it)) for it in (0, 73519, 73520)] == ["42804"] * 3
+
+
 def test_n10_a_view_that_reads_no_checked_column_still_skips_rows(root, ada, tmp_path):
     path, count = tmp_path / "pay.parquet", 100_000
     rows = {"id": range(count), "team": ["open"] * count, "day": [datetime.date.min] * count}

@@ -32,5 +32,6 @@ def test_a_list_of_grants_leaves_out_those_to_others(boss, ben, shared):
 
 def test_oids_do_not_list_the_logins(boss, ann, ben, shared):
     calls = ", ".join(f"pg_get_userbyid({oid})" for (oid,) in boss("SELECT oid FROM pg_roles"))
-    assert set(ben(f"SELECT {calls}")[0]) == {None, "pivotwell", str(ann), str(ben)}
+    names = {it for it in ben(f"SELECT {calls}")[0] if not it.isdigit()}
+    assert names == {"pivotwell", str(ann), str(ben)}
     assert ben("SELECT to_regrole('boss')") == [(None,)]

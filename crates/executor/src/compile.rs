@@ -292,6 +292,7 @@ impl Compiler<'_> {
             sample,
             position_field,
             filters: filters.collect::<Result<_>>()?,
+            decodes_rejected_rows: program.reads_hiding_view(),
             runtime_filters: key_ranges.chain(runtime_filters).collect::<Result<_>>()?,
             output: scan.output.iter().map(|&id| position(&fields, id)).collect::<Result<_>>()?,
             fields,

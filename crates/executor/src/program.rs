@@ -285,6 +285,10 @@ impl Program {
         self.encoded.hides_rows = hides_rows;
     }
 
+    pub fn reads_hiding_view(&self) -> bool {
+        self.encoded.hides_rows
+    }
+
     /// What [`Self::set_hides_rows`] noted in an encoded program.
     pub fn hides_rows(bytes: &[u8]) -> bool {
         postcard::take_from_bytes(bytes).is_ok_and(|(hides_rows, _)| hides_rows)

@@ -119,6 +119,9 @@ pub struct Scan {
     pub sample: Option<TableSample>,
     /// A row passes only if all are true. None fails on a row that an earlier one rejects.
     pub filters: Vec<Arc<dyn PhysicalExpr>>,
+    /// Decodes what the filters read for rejected rows too. Below a view that hides rows, whether a value is
+    /// refused must not depend on which filter came first, and an audit must meet every value.
+    pub decodes_rejected_rows: bool,
     pub runtime_filters: Vec<(usize, Arc<KeyFilter>)>,
     pub output: Vec<usize>,
     /// Counts the rows that are put to the filters.

@@ -75,6 +75,10 @@ impl RowFilter {
     /// Leaves only the candidates that pass every filter.
     pub fn filter(&mut self, candidates: &mut Candidates<'_>) -> Result<()> {
         self.scan.scanned.fetch_add(candidates.rows.len() as u64, Relaxed);
+        if self.scan.decodes_rejected_rows && candidates.survivors > 0 {
+            let mut read = (0..self.readers.len()).filter(|&field| self.reads(field));
+            read.try_for_each(|field| candidates.stored(field).map(drop))?;
+        }
         let mut readers = self.readers.clone();
         for (filter, rejected) in &mut self.filters {
             let before = candidates.survivors;

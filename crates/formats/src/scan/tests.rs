@@ -91,6 +91,7 @@ impl Table {
             sample: None,
             position_field: None,
             runtime_filters: Vec::new(),
+            decodes_rejected_rows: false,
             scanned: Arc::default(),
             output: output.to_vec(),
         }
