@@ -18,7 +18,7 @@ from tests.bugs.test_failover import ROWS, Reader, await_service
 from tests.bugs.test_files import attach, may_refuse
 from tests.bugs.test_storage import run, small_cluster
 
-#: A fault is waited out for 45 s.
+#: Twice the shorter wait that a test below sets.
 OUTAGE_SECONDS = 90
 
 
@@ -39,9 +39,16 @@ def run_across_an_outage(cluster, workers, sql: str) -> list[tuple]:
         return asked.result()
 
 
-@known_issue("a fault of over 45 s ends a query in an error", fails_with="58030|53000|57P03")
 def test_n20_a_query_outwaits_a_long_absence_of_all_holders(tmp_path):
     with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT * FROM generate_series(1, 1000) g(n)")
+        sql = "SELECT sum(n % 7) FROM t"
+        assert run_across_an_outage(cluster, cluster.workers, sql) == [(3003,)]
+
+
+@known_issue("an absence beyond --reboot-wait-seconds is an error", fails_with="58030|53000|57P03")
+def test_n20_so_does_one_that_outlasts_the_wait_for_a_reboot(tmp_path):
+    with small_cluster(tmp_path, flags=["--reboot-wait-seconds", "45"]) as cluster:
         run(cluster, "CREATE TABLE t AS SELECT * FROM generate_series(1, 1000) g(n)")
         sql = "SELECT sum(n % 7) FROM t"
         assert run_across_an_outage(cluster, cluster.workers, sql) == [(3003,)]
