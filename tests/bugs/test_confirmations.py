@@ -66,6 +66,19 @@ def test_sto3_two_jobs_that_move_a_relation_move_its_rows_once(tmp_path, kind):
         assert run(cluster, "SELECT n FROM v") == [(2,)]
 
 
+def test_so_do_two_that_drop_its_schema(shared):
+    cluster, _ = shared
+    with cluster.connect() as one, cluster.connect() as two:
+        one.execute("CREATE SCHEMA day; CREATE TABLE day.staging AS SELECT 1 AS n")
+        one.execute("CREATE TABLE days (n INT)")
+        for job in one, two:
+            job.execute("BEGIN; INSERT INTO days SELECT n FROM day.staging")
+        one.execute("DROP SCHEMA IF EXISTS day CASCADE; COMMIT")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            two.execute("DROP SCHEMA IF EXISTS day CASCADE; COMMIT")
+        assert one.execute("SELECT n FROM days").fetchall() == [(1,)]
+
+
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):
     files = tmp_path_factory.mktemp("files")

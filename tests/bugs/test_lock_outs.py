@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from harness import disks
 from harness.cluster import Cluster, wait_until
 from tests.bugs.test_security import started
 from tests.bugs.test_storage import small_cluster
@@ -101,22 +102,26 @@ def test_no_kind_of_write_that_waits_commits_after_its_author_has_lost_the_right
         "MERGE INTO notes USING (SELECT 3 AS m) s ON n = m WHEN MATCHED THEN DELETE",
         *["INSERT INTO notes VALUES (4)"] * 9,
     ]
-    count = "SELECT count(*) FROM system.queries WHERE user_name = 'ada' AND sql ~ 'notes'"
+    count = "SELECT count(*) FROM system.queries WHERE user_name = 'ada' AND rows_streamed = 1"
     groups = "SELECT 1 FROM system.queries WHERE sql ~ 'rows of [0-9]+ inserts into notes'"
     rights = """SELECT has_table_privilege('ada', 'notes', 'INSERT') AND has_password
         FROM system.users WHERE name = 'ada'"""
     with ThreadPoolExecutor(len(waiting) + 1) as pool, log_in(cluster, "root") as root:
-        root.execute("CREATE TABLE notes AS SELECT generate_series(1, 3) AS n")
+        before = {it.name: disks.copies_on(it) for it in cluster.workers}
+        root.execute(
+            "CREATE TABLE notes WITH (copies = 1) AS SELECT * FROM (VALUES (1), (2), (3)) v(n)"
+        )
+        (idle,) = (it for it in cluster.workers if disks.copies_on(it) == before[it.name])
         root.execute("GRANT ALL ON notes TO ada")
         sessions = [log_in(cluster, "ada") for _ in waiting]
-        cluster.workers[1].kill()
+        idle.kill()
         short = "SELECT 1 FROM system.tables WHERE files_under_replicated > 0"
         wait_until(lambda: root.execute(short).fetchall(), "the worker to be missed")
         hers = [pool.submit(state_of, *it) for it in zip(sessions, waiting, strict=True)]
         wait_until(lambda: root.execute(count).fetchone() == (len(waiting),), "her statements")
         withdrawing = pool.submit(state_of, log_in(cluster, "root"), withdrawal)
         wait_until(lambda: root.execute(rights).fetchone() == (False,), "the withdrawal")
-        cluster.restart(cluster.workers[1])
+        cluster.restart(idle)
         assert withdrawing.result() is None
         assert {it.result() for it in hers} - {"no connection"} <= {refusal}
         assert sorted(root.execute("SELECT n FROM notes")) == [(1,), (2,), (3,)]

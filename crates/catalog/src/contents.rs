@@ -130,6 +130,8 @@ pub(crate) enum Edit {
         name: String,
         if_exists: bool,
     },
+    /// A drop of this name that finds nothing, whatever has the name by now. It has a drop's premises.
+    DropNothing(String),
     /// `grow` gives the table the statistics that it has with the files.
     Append {
         table: Arc<Table>,
@@ -301,6 +303,7 @@ impl Edit {
     pub fn redefined_name(&self) -> Option<&str> {
         match self {
             Self::CreateView { name, .. } | Self::DropView { name, .. } => Some(name),
+            Self::DropNothing(name) => Some(name),
             _ => self.redefined_table(),
         }
     }
@@ -333,6 +336,7 @@ impl Contents {
         match edit {
             Edit::DropTable { name, if_exists: true } => !self.tables.contains_key(name),
             Edit::DropView { name, if_exists: true } => self.directory.view_body(name).is_none(),
+            Edit::DropNothing(_) => true,
             _ => false,
         }
     }
@@ -379,6 +383,7 @@ impl Contents {
             | Edit::CarryOver { .. }
             | Edit::Relocate { .. }
             | Edit::Idle
+            | Edit::DropNothing(_)
             | Edit::ActAs(_)
             | Edit::ReadView(..)
             | Edit::Read { .. }
@@ -495,6 +500,7 @@ impl Contents {
             Edit::Require(premise) => premise(self)?,
             Edit::DropView { .. }
             | Edit::Idle
+            | Edit::DropNothing(_)
             | Edit::RequireAdmin(_)
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }

@@ -16,7 +16,7 @@ mod keys;
 mod reads;
 mod saving;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ pub use self::keys::KeysInDoubt;
 pub use self::reads::{QueryReads, Reading, WholeRead};
 pub(crate) use self::saving::WaitingCommit;
 use crate::contents::{Contents, Edit, Meaning, Written, conflict_for, is_conflict};
-use crate::{Actor, Author, Catalog, Checked, LoggedChange, SessionCommit, Table};
+use crate::{Actor, Author, Catalog, Checked, LoggedChange, QualifiedName, SessionCommit, Table};
 
 pub(crate) struct Uncommitted {
     scope: Scope,
@@ -270,6 +270,20 @@ impl Catalog {
     /// For a statement that would have changed something, had there been anything to do.
     pub fn note_idle_statement(&self) -> Result<()> {
         self.edit([Edit::Idle])
+    }
+
+    /// For a drop that finds nothing. Fails if it `is_meant` for a relation that a write of the transaction
+    /// has read, and another has taken that away. Both would otherwise have moved its rows.
+    pub fn drop_nothing(&self, is_meant: impl Fn(&QualifiedName) -> bool) -> Result<()> {
+        let Some(uncommitted) = &self.1 else { return Ok(()) };
+        let read = |edit: &Edit| match edit {
+            Edit::Read { table, .. } => Some(table.definition.name.clone()),
+            Edit::ReadView(name, _) => Some(name.clone()),
+            _ => None,
+        };
+        let mut names = BTreeSet::from_iter(uncommitted.lock().edits.iter().filter_map(read));
+        names.retain(|it| is_meant(&QualifiedName::from_text(it)));
+        self.edit(names.into_iter().map(Edit::DropNothing))
     }
 
     /// The transaction commits only if its present actor is still an administrator. The `deed`

@@ -295,9 +295,11 @@ impl Request {
         let mut resolved = self.resolve(written)?;
         for _ in 0..MOST_RESOLUTIONS {
             let mut state = self.pin_tables(&mut resolved)?;
-            let needs_no_rights =
-                self.principal()?.is_admin && resolved.views.queries().next().is_none();
-            if !(needs_no_rights && state.is_some()) && self.host.tables.look_again()? {
+            // One table is of one moment by itself, and an administrator needs no right to it.
+            let is_settled = self.principal()?.is_admin
+                && self.pinned_tables.len() <= 1
+                && resolved.views.queries().next().is_none();
+            if !(is_settled && state.is_some()) && self.host.tables.look_again()? {
                 let before = std::mem::replace(&mut resolved, self.resolve(written)?);
                 state.take_if(|_| before.views != resolved.views);
             }

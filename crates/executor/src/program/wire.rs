@@ -167,7 +167,13 @@ pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
 pub(super) fn encode_writing(
     Writing { target, schema, new_columns, files, changes }: &Writing,
 ) -> Result<EncodedWriting> {
-    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, new_columns.clone(), *files, *changes))
+    Ok(EncodedWriting(
+        target.clone(),
+        encode_schema(schema)?,
+        new_columns.clone(),
+        *files,
+        *changes,
+    ))
 }
 
 pub(super) fn decode_writing(

@@ -58,11 +58,20 @@ impl Drop {
 
     pub(super) async fn run(self, context: &Context) -> Result<Notice> {
         let (directory, mut relations, mut schemas) = (context.directory(), vec![], vec![]);
+        let catalog = context.tables.catalog();
         for written in &self.names {
             if self.kind != ObjectKind::Schema {
-                relations.extend(self.find(written, context)?);
+                match self.find(written, context)? {
+                    Some(relation) => relations.push(relation),
+                    None => catalog.drop_nothing(|it| {
+                        it.name == written.name
+                            && written.schema.iter().all(|own| *own == it.schema)
+                    })?,
+                }
             } else if !self.if_exists || directory.schema(&written.name).is_ok() {
                 schemas.push(directory.own_schema(&context.who, &written.name)?);
+            } else {
+                catalog.drop_nothing(|it| it.schema == written.name)?;
             }
         }
         let table_of_key = |it: &RelationEntry| match &it.kind {

@@ -232,6 +232,8 @@ impl Session {
         }
         let mut first = committing();
         if transaction.kind != Kind::Statement {
+            // The commit checks each right too, but calls the loss of one a conflict.
+            self.check_still_admin().await?;
             self.interrupt.guard(first.secure()).await?;
         }
         let mut outcome = first.commit(author.clone(), term).await;
