@@ -64,10 +64,16 @@ def test_cli37_a_files_text_with_a_nul_is_neither_stored_nor_sent_to_be_cut(tmp_
         db = cluster.connect()
         db.execute(f"CREATE EXTERNAL TABLE f STORED AS PARQUET LOCATION '{tmp_path}/f.parquet'")
         db.execute("CREATE TABLE kept (t text, l text[])")
+        db.execute("CREATE TABLE other (n int PRIMARY KEY, t text); INSERT INTO other VALUES (1)")
         for sql in [
             f"COPY kept FROM '{tmp_path}/f.parquet'",
             "INSERT INTO kept (l) SELECT l FROM f",
             "CREATE TABLE made AS SELECT t FROM f",
+            "UPDATE other SET t = (SELECT max(t) FROM f)",
+            "MERGE INTO other USING f ON f.t > 'B' WHEN MATCHED THEN UPDATE SET t = f.t",
+            "MERGE INTO other USING f ON false WHEN NOT MATCHED THEN INSERT VALUES (length(t), t)",
+            "INSERT INTO other SELECT length(t), t FROM f ON CONFLICT DO NOTHING",
+            "INSERT INTO other VALUES (1) ON CONFLICT (n) DO UPDATE SET t = (SELECT max(t) FROM f)",
             "SELECT t FROM f",
             "SELECT l FROM f",
             "SELECT (t, 1) FROM f",
@@ -81,6 +87,10 @@ def test_cli37_a_files_text_with_a_nul_is_neither_stored_nor_sent_to_be_cut(tmp_
         with flight.connect(cluster) as connection, connection.cursor() as cursor:
             cursor.execute("SELECT max(t) FROM f")
             assert cursor.fetchall() == [(texts[0],)]
+        with pytest.raises(pa.ArrowException, match="22021"):
+            flight.SqlClient(cluster.addresses["flight"]).run(
+                "ALTER TABLE kept ADD d text DEFAULT 'a\0b'; SELECT 1"
+            )
 
 
 def test_cli47_a_nul_in_a_columns_name_keeps_nobody_from_listing_columns(tmp_path):

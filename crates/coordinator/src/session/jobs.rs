@@ -107,6 +107,8 @@ pub struct SentWrite {
     pub if_not_exists: bool,
     /// Those that its query reads.
     pub views: Vec<String>,
+    /// Set by `ALTER TABLE`: the positions of the columns that it adds.
+    pub added_columns: Vec<usize>,
     /// Set if the rows are changes.
     pub modifying: Option<Modifying>,
     pub returning: Option<SentSchema>,

@@ -231,6 +231,7 @@ impl Planning {
                 returning,
                 computed,
                 views,
+                added_columns,
             } = write;
             let change = match creates {
                 Some(NewTable { definition, alters: Some((old, changes)), .. }) => {
@@ -257,6 +258,7 @@ impl Planning {
                 computed: computed.map(|it| it.0),
                 read: tables.read(),
                 views,
+                added_columns,
             })
         };
         self.run(Task::PlanWrite { may_gather }, move |write: Option<_>, tables| {

@@ -40,6 +40,8 @@ pub struct Writing {
     pub read: Vec<Arc<Table>>,
     /// The views that it reads.
     pub views: Vec<String>,
+    /// The positions of those that a [`Change::Refill`] does not carry over.
+    pub added_columns: Vec<usize>,
     /// Set if its rows are changes, which may delete rows as well as append them.
     pub modifying: Option<Modifying>,
     /// The columns of its `RETURNING`.
@@ -51,7 +53,7 @@ pub struct Writing {
 impl Writing {
     /// For a write that no statement has asked for.
     pub fn of_rows(change: Change, layout: Layout, rows: Lowered) -> Self {
-        let (if_not_exists, read, views, modifying, returning) = Default::default();
+        let (if_not_exists, read, views, added_columns, modifying, returning) = Default::default();
         Self {
             change,
             layout,
@@ -59,6 +61,7 @@ impl Writing {
             if_not_exists,
             read,
             views,
+            added_columns,
             modifying,
             returning,
             computed: None,
@@ -287,6 +290,7 @@ impl Writer {
             if_not_exists,
             read,
             views,
+            added_columns,
             modifying,
             returning,
             computed,
@@ -312,7 +316,8 @@ impl Writer {
                 _ => RowOrder::StraysApart,
             };
             let new_columns = match (&change, &modifying) {
-                (Change::Merge { .. } | Change::Refill { .. }, _) => Vec::new(),
+                (Change::Merge { .. }, _) => Vec::new(),
+                (Change::Refill { .. }, _) => added_columns,
                 (_, Some(modifying)) => modifying.new_columns.clone(),
                 (_, None) => Vec::from_iter(0..schema.fields().len()),
             };

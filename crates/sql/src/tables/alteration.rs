@@ -39,6 +39,7 @@ struct AlteredColumn {
     rounding: Rounding,
     /// In SQL, over the table's old columns.
     value: String,
+    is_added: bool,
 }
 
 struct AlteredKey {
@@ -95,7 +96,7 @@ impl Alteration {
         for column in columns {
             self.check_free(column.field.name())?;
             self.take_origin(&column, &layout.constraints.conversions.zone)?;
-            self.columns.push(column);
+            self.columns.push(AlteredColumn { is_added: true, ..column });
         }
         keys.into_iter().try_for_each(|key| self.add_key(key))
     }
@@ -280,6 +281,11 @@ impl Alteration {
         query(&format!("SELECT {values} FROM {}", self.name.to_sql()))
     }
 
+    /// Their positions. The others keep their values.
+    pub fn added_columns(&self) -> Vec<usize> {
+        self.columns.iter().positions(|it| it.is_added).collect()
+    }
+
     pub fn finish(self) -> (TableDefinition, Layout, Vec<DirectoryChange>) {
         let position = |name: &String| self.columns.iter().position(|it| it.field.name() == name);
         let keys =
@@ -329,6 +335,7 @@ fn take_apart(
                 length: lengths.get(at).copied().flatten(),
                 rounding: conversions.roundings.get(at).copied().unwrap_or_default(),
                 value: value(field.name(), rule),
+                is_added: false,
             }
         });
     let keys = keys.iter().zip(0..).map(|(key, at)| {

@@ -40,7 +40,10 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     }
     let columns = words.bracketed(|words| {
         let column = words.name();
-        // A class of operators could make other values equal.
+        // A collation or a class of operators could make other values equal.
+        if !is_unique && words.take("COLLATE") {
+            words.dotted()?;
+        }
         if !is_unique && !["ASC", "DESC", "NULLS"].into_iter().any(|it| words.peek(it)) {
             let _ = words.dotted();
         }

@@ -186,6 +186,7 @@ impl Request {
         }
         // An owner may alter a table that they may not read. New defaults were planned with their rights.
         self.statement.may_read = Some(old.id);
+        let added_columns = alteration.added_columns();
         let (query, (definition, layout, changes)) = (alteration.rows()?, alteration.finish());
         let insertion = Insertion::into_new(definition.clone(), layout.clone());
         let rows = Some(self.assigned(&insertion, query).await.map_err(Error::unlocated)?.into());
@@ -195,7 +196,7 @@ impl Request {
             keeps_copies: true,
             alters: Some((old.id, changes)),
         });
-        Ok(Some(SentWrite { creates, layout, rows, ..Default::default() }))
+        Ok(Some(SentWrite { creates, layout, rows, added_columns, ..Default::default() }))
     }
 
     async fn add_column(
