@@ -171,6 +171,25 @@ def test_n32_a_worker_is_still_lost_after_its_coordinator_restarts(tmp_path):
         await_lost(0)
 
 
+def test_a_lost_worker_that_is_retired_leaves_the_list_of_every_coordinator(tmp_path):
+    def states() -> list[list[tuple]]:
+        sql = "SELECT state FROM system.workers WHERE name = 'worker-0'"
+        return [session.execute(sql).fetchall() for session in (one, other)]
+
+    with (
+        started(tmp_path, workers=3, coordinators=2) as cluster,
+        cluster.connect(cluster.coordinators[0]) as one,
+        cluster.connect(cluster.coordinators[1]) as other,
+    ):
+        wait_until(lambda: states() == [[("active",)]] * 2, "the worker")
+        await_replicas(cluster, cluster.workers)
+        cluster.workers[0].kill()
+        wait_until(lambda: states() == [[("lost",)]] * 2, "the worker to be missed")
+        one.execute("ALTER WORKER 'worker-0' RETIRE")
+        assert states()[0] == []
+        wait_until(lambda: states() == [[], []], "the other coordinator to learn of it", 20)
+
+
 def test_ops39_a_replica_that_is_retired_after_a_restart_leaves_the_set(tmp_path):
     with started(tmp_path, workers=3) as cluster:
         gone, *left = cluster.workers

@@ -333,7 +333,8 @@ impl Storage {
             }
         }
         drop(disk_registry);
-        roster.update(workers, chrono::Utc::now())
+        let known = self.0.catalog.manifest_store().last_read();
+        roster.update(workers, |worker| known.has_retired(worker), chrono::Utc::now())
     }
 
     /// The names of the workers that have gone without a drain, and are neither back nor retired.

@@ -175,9 +175,8 @@ impl Storage {
                 storage.check_can_do_without(&worker)?;
             }
             catalog.set_retiring(&worker, retiring, &by)?;
-            if retiring {
-                storage.0.roster.lock().forget(&worker);
-            }
+            // What `system.workers` shows rests on the manifests as they were last read.
+            drop(catalog.manifests());
             storage.0.disk_registry.send_modify(|disk_registry| {
                 for member in
                     disk_registry.members.values_mut().filter(|it| it.holder.name == worker)

@@ -14,7 +14,12 @@ pub(super) struct Roster(BTreeMap<String, WorkerRow>);
 
 impl Roster {
     /// The `present` workers with their `state_since`, and after them the lost ones.
-    pub fn update(&mut self, mut present: Vec<WorkerRow>, now: DateTime<Utc>) -> Vec<WorkerRow> {
+    pub fn update(
+        &mut self,
+        mut present: Vec<WorkerRow>,
+        has_retired: impl Fn(&str) -> bool,
+        now: DateTime<Utc>,
+    ) -> Vec<WorkerRow> {
         let mut absent = std::mem::take(&mut self.0);
         for worker in &mut present {
             let before = absent.remove(&worker.name);
@@ -29,6 +34,7 @@ impl Roster {
         for mut worker in absent.into_values().filter(|it| !disks.contains(&it.disk.id)) {
             match worker.state {
                 WorkerState::Draining | WorkerState::Retired => continue,
+                _ if has_retired(&worker.name) => continue,
                 WorkerState::Lost => {}
                 _ => {
                     (worker.state, worker.state_since) = (WorkerState::Lost, now);
@@ -41,10 +47,6 @@ impl Roster {
         }
         self.0.extend(present.iter().map(|worker| (worker.name.clone(), worker.clone())));
         present
-    }
-
-    pub fn forget(&mut self, name: &str) {
-        self.0.remove(name);
     }
 }
 
