@@ -97,7 +97,12 @@ def _lose_a_file(cluster: Cluster, record: Record) -> None:
     before = set(disks.copy_counts(cluster.workers))
     with cluster.connect() as connection:
         connection.execute(f"CREATE TABLE doomed AS SELECT * FROM {LEDGERS[0]}")
-    file = min(set(disks.copy_counts(cluster.workers)) - before)
+    # A small one may have had out-of-order rows, which the write has sorted into another file.
+    sizes = {}
+    for path in (it for worker in cluster.workers for it in disks.copies_on(worker)):
+        with contextlib.suppress(FileNotFoundError):
+            sizes[path.name] = path.stat().st_size
+    file = max(sizes.keys() - before, key=sizes.get)
     for worker in cluster.workers:
         (worker.dir / "tables" / file).unlink(missing_ok=True)
     read = make_read(-1, ("doomed",), {"adaptive": "on"})
