@@ -8,7 +8,7 @@ Tests are in `crates/catalog/src`, unless they name a Python file.
 | Rule | What was decided | Test |
 |---|---|---|
 | Rights are a premise | Each edit follows its actor, whose rights are checked as it is applied. `Author` keeps the checks of a lock-out and of one's own password. An edit without an actor has the cluster's rights, so its author must be an administrator. Each gathered insert names its author. | `manifests/tests/commit_rules.rs` |
-| One refusal fails one commit | The author and the list of files are checked before the database is asked anything. | `a_granted_write_commits_and_…` |
+| One refusal fails one commit | The author and the list of files are checked before the database is asked anything. If saving a group fails all the same, each member is tried alone. | `a_granted_write_commits_and_…`, `a_member_that_fails_…` |
 | Every step, for each member | Settling the history, the reads of queries, and turns. A group reads each table's turn once. | `each_member_of_a_group_…`, `no_member_of_a_group_…` |
 | Only writes whose files commit are released | As before. | `a_write_whose_files_do_not_commit_…` |
 | A lock-out ends sessions | `NOLOGIN` counts as one. | `nologin_ends_…` |

@@ -4,6 +4,7 @@
 //! its round trips, its sync and its commit id. Each is checked as if it committed after the one before
 //! it, and one that is refused leaves nothing behind.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -77,8 +78,24 @@ impl Catalog {
     fn commit_together(&self, group: &[(&Mutex<Uncommitted>, &Commit)]) -> Vec<Result<()>> {
         let locked = Vec::from_iter(group.iter().map(|(edits, commit)| (edits.lock(), *commit)));
         let members = Vec::from_iter(locked.iter().map(|(edits, commit)| (&**edits, *commit)));
-        let outcomes = match self.commit_change(|db| self.save(db, &members)) {
+        let has_saved = Cell::new(None);
+        let save = |db: &Transaction| {
+            let outcomes = self.save(db, &members);
+            has_saved.set(Some(outcomes.is_ok()));
+            outcomes
+        };
+        let outcomes = match self.commit_change(save) {
             Ok(outcomes) => outcomes,
+            // Nothing has committed. The fault may be one member's, and must not fail the others.
+            Err(error)
+                if has_saved.get() == Some(false)
+                    && !error.is_catalog_away()
+                    && group.len() > 1
+                    && group[0].1.gathered.is_empty() =>
+            {
+                drop(locked);
+                return group.chunks(1).flat_map(|one| self.commit_together(one)).collect();
+            }
             Err(error) => return vec![Err(error); group.len()],
         };
         // The change stands. If it cannot be read back now, the next statement's refresh does so.

@@ -89,6 +89,19 @@ fn a_granted_write_commits_and_a_refused_author_fails_no_other_member_of_the_gro
 }
 
 #[test]
+fn a_member_that_fails_while_the_group_is_saved_fails_alone() {
+    on_each_backend(|location| {
+        let (catalog, table) = with_table(location);
+        let mut inserts = [10, 11, 12, 13]
+            .map(|part| prepare(&catalog, Change::Append(table.clone()), part, [0, 0]));
+        inserts[2].1.files.get_mut(&table.id).unwrap()[0].file.stored = None;
+        let outcomes = states(finish_together(&catalog, &inserts));
+        assert_eq!(outcomes, [None, None, Some(SqlState::INTERNAL_ERROR), None]);
+        assert_eq!(parts(&catalog)[0], [1, 2, 10, 11, 13]);
+    });
+}
+
+#[test]
 fn an_edit_that_names_no_actor_needs_an_administrator() {
     on_each_backend(|location| {
         let (catalog, table, [ada]) = with_users(location, ["ada"]);
