@@ -16,6 +16,8 @@ Tests are in `crates/catalog/src`, unless they name a Python file.
 | Names are bounded | 1,024 bytes for an administrator's relation. A schema's stays at 255: with every quote doubled, the full name then has 2,563 bytes, and PostgreSQL indexes 2,704. | `each_kind_of_name_…` |
 | Views close no circle | The directory checks it by ids, at the commit too. So the check by names, `leads_to`, was not kept. | `views_close_no_circle_…` |
 
+A right that was lost before `COMMIT` gave 42501 in the released line, and 40001 in the other. It is 42501, since trying again cannot help.
+
 Found on the way, by reading:
 
 - A rename could close a circle: a view that had lost its table was bound to itself, once it had that table's name.

@@ -499,7 +499,7 @@ def test_sto1_a_row_that_cannot_be_read_fails_only_its_own_name(cluster):
     }
     run(cluster, ";".join(f"CREATE TABLE {name} AS SELECT 1 AS n" for name in "abc"))
     run(cluster, ";".join(f"CREATE VIEW {name} AS SELECT n FROM t" for name in "vw"))
-    run(cluster, "CREATE VIEW above AS SELECT n FROM v")
+    run(cluster, "CREATE VIEW above AS SELECT n FROM v; ANALYZE t")
     cluster.stop()
     # A view's row is named by the id of its query.
     query_of = (

@@ -57,5 +57,5 @@ def test_a_right_that_is_revoked_before_the_commit_fails_it(ann, ben, table):
     ann(f"GRANT DELETE ON t TO {ben}")
     ben(f"BEGIN; DELETE FROM {table}")
     ann(f"REVOKE DELETE ON t FROM {ben}")
-    assert ben.refusal("COMMIT") == "40001"
+    assert ben.refusal("COMMIT") == "42501"
     assert ann("SELECT count(*) FROM t") == [(777,)]

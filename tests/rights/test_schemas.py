@@ -150,7 +150,7 @@ def test_a_commit_checks_rights_again(ann, ben, change):
     ann(f"GRANT ALL ON SCHEMA {ann} TO {ben}")
     ben(f"BEGIN; SET search_path = {ann}; {change}")
     ann(f"REVOKE ALL ON t FROM {ben}; REVOKE CREATE ON SCHEMA {ann} FROM {ben}")
-    assert ben.refusal("COMMIT") == "40001"
+    assert ben.refusal("COMMIT") == "42501"
     assert ann("SELECT * FROM t") == [(1,)] and ann.refusal("SELECT * FROM u") == "42P01"
     assert ann(f"SELECT * FROM system.grants WHERE schema_name = '{ann}'") == []
 

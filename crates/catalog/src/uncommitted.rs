@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, QueryId, Result, Term, WriteId};
+use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term, WriteId};
 use pivotwell_snapshot::{RowsByFile, WrittenFile};
 
 pub use self::keys::KeysInDoubt;
@@ -28,6 +28,9 @@ pub use self::reads::{QueryReads, Reading, WholeRead};
 pub(crate) use self::saving::WaitingCommit;
 use crate::contents::{Contents, Edit, Meaning, Written, conflict_for, is_conflict};
 use crate::{Actor, Author, Catalog, Checked, LoggedChange, QualifiedName, SessionCommit, Table};
+
+const LOST_RIGHTS: [SqlState; 2] =
+    [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::INVALID_AUTHORIZATION];
 
 pub(crate) struct Uncommitted {
     scope: Scope,
@@ -79,6 +82,8 @@ impl Uncommitted {
                 // The statistics of a table that is gone need not be kept.
                 (Err(_), Scope::Statement | Scope::Several)
                     if matches!(edit, Edit::Revise { .. }) => {}
+                // Running the transaction again would not bring a right back.
+                (Err(error), _) if LOST_RIGHTS.contains(&error.state) => return Err(error),
                 (Err(error), Scope::Several) if !is_conflict(&error) => {
                     let cause = error.message;
                     return Err(conflict_for(format!("An earlier statement would fail: {cause}.")));
