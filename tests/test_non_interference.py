@@ -243,6 +243,39 @@ def test_no_form_of_query_meets_a_hidden_row(cluster, view):
     assert len(errors) < len(asked) // 10
 
 
+KEYS = "(VALUES (1), (3), (12)) k(n)"
+#: Forms that have plans of their own, and statements that change the reader's table `mine`.
+SPECIAL_FORMS = [
+    f"SELECT n, id FROM {KEYS} ASOF LEFT JOIN {{v}} ON id + {{t}}::int <= n",
+    f"SELECT n, id FROM {{v}} ASOF JOIN {KEYS} ON id + {{t}}::int <= n",
+    f"SELECT n, id FROM {KEYS} JOIN {{v}} ON id + {{t}}::int BETWEEN n - 1 AND n + 1",
+    f"SELECT n, (SELECT max(id) FROM {{v}} WHERE id < n AND {{t}}) FROM {KEYS}",
+    f"""SELECT * FROM {KEYS},
+        LATERAL (SELECT * FROM {{v}} WHERE id < n ORDER BY {{t}}, id DESC LIMIT 1) z""",
+    "FROM (SELECT id, name, {t} AS b FROM {v}) z PIVOT (max(name) FOR b IN (true, false))",
+    "FROM (SELECT id AS a, {t}::int::bigint AS b FROM {v}) z UNPIVOT (x FOR part IN (a, b))",
+    "SELECT {t} AS b, NOT b AS c, name FROM {v} WHERE b ORDER BY ALL",
+    "SELECT id FROM {v} WHERE {t}::text LIKE ANY ('t%', 'w%')",
+    "UPDATE mine SET said = name FROM {v} WHERE id = n AND {t} RETURNING n, said",
+    "DELETE FROM mine WHERE n + 20 IN (SELECT id FROM {v} WHERE {t}) RETURNING n",
+    """MERGE INTO mine USING {v} ON id = n AND {t}
+        WHEN MATCHED THEN UPDATE SET said = name RETURNING n, said""",
+    """INSERT INTO mine SELECT id, name FROM {v} WHERE {t}
+        ON CONFLICT (n) DO UPDATE SET said = excluded.said RETURNING *""",
+]
+
+
+@pytest.mark.parametrize("view", ["plain", "by_with", "by_view", "isolated"])
+def test_nor_does_a_lookup_a_pivot_or_a_change(cluster, view):
+    with cluster.connect(user="root", password="root") as root:
+        root.execute("""CREATE OR REPLACE TABLE mine (n bigint PRIMARY KEY, said text);
+            INSERT INTO mine SELECT generate_series(1, 12); GRANT ALL ON mine TO ada""")
+    traps = [f"({trap})" for trap in TRAPS if "SELECT" not in trap]
+    asked = [form.format(v=view, t=trap) for form in SPECIAL_FORMS for trap in traps]
+    answers = seen_in_both(cluster, asked)
+    assert {sql: it for sql, it in zip(asked, answers, strict=True) if it[2:3].isdigit()} == {}
+
+
 #: The hidden row on which a view fails has the id 2 in one world, and 200,000 in the other. Its
 #: name goes with its id. The table is large enough for runtime filters, and for several slices.
 FAILING_TABLES = """
@@ -303,6 +336,9 @@ SEARCHES = [
     "SELECT count(name) FROM v WHERE id IN (SELECT i FROM generate_series(1, 9) g(i))",
     "SELECT count(name) FROM v JOIN (VALUES (2)) k(n) ON v.id = 4 / k.n",
     "SELECT (SELECT count(name) FROM v WHERE id = n) FROM (VALUES (2)) k(n)",
+    "SELECT count(name) FROM (VALUES (2)) k(n) ASOF JOIN v ON id <= n",
+    "SELECT count(name) FROM (VALUES (2)) k(n) JOIN v ON id BETWEEN n - 1 AND n + 1",
+    "SELECT (SELECT max(name) FROM v WHERE id <= n) FROM (VALUES (2)) k(n)",
     "SELECT count(name) FROM (SELECT * FROM v LIMIT 5) s",
     "SELECT name IS NULL FROM v LIMIT 1",
     "SELECT * FROM v ORDER BY id LIMIT 2",

@@ -20,8 +20,15 @@
 | Stored views are upgraded | A new view is marked. An unmarked one is respelled even if its names are bound, at a start and after each recovery. An unreadable one is left alone. | `tests/upgrades/test_views.py`, `test_versions.py` |
 | Asking for a view does not stop a plan's reuse | The answer depends only on the set of views, which a reuse compares anyway. | `dependencies.rs`, `tests/rights/test_reused_plans.py` |
 | A reader does not learn an administrator's name (led16) | Owners and grantors who are administrators show as `pivotwell`. `pg_get_userbyid` listed every login, since the oids of roles are consecutive. `relacl` showed grants to others. | `tests/rights/test_role_names.py` |
+| A value that a scan refuses tells of no hidden row (n10) | This leaked after the merge, with no conflict. The faster scan decodes a column only for rows that earlier filters left, and reorders the filters. So an audit stopped at its first column, and a reader's condition could meet hidden rows. Below a hiding view, a scan decodes its filters' columns for all rows again. The cost was not timed. | `test_n10_…` in `tests/bugs/test_hidden_values.py` |
+| No form of query meets a hidden row | `ASOF`, lookups, range joins, `PIVOT`, `UPDATE`, `DELETE`, `MERGE` and upserts were tried, and held. | `tests/test_non_interference.py` |
 | A key keeps its name | `ALTER TABLE`, `DROP CONSTRAINT` and `ON CONSTRAINT` use it. | `tests/rights/test_key_names.py` |
 | A `LIMIT` ends a recursion | Later rounds run a copy of the first plan. A review that adds or takes back a late fetch changes only the running one, so their columns would differ. A query with a recursion now fetches nothing late, and a window that goes round by round is not divided. This was read in the code, and no failure was provoked. | `no_column_is_fetched_late_beside_a_recursion` |
+
+## Known issues that changed
+
+A subquery for one first row is now a single join. So chains of `LIMIT 1` lookups (n26) and an unread item beside `max` (sql35) work.
+Both remain for other subqueries, and new expected failures show that. `EXCEPT ALL` outlives its rows' holders (p18), by the fix of run5.
 
 ## What is left
 

@@ -212,6 +212,10 @@ GUESSES = [
     "SELECT count(*) FROM searched WHERE pay = {} AND x IS NOT NULL",
     """WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT pay FROM r, searched
         WHERE pay = {} AND x::text <> '') SELECT * FROM r""",
+    """SELECT x FROM (VALUES ({})) v(guess),
+        LATERAL (SELECT x FROM searched WHERE pay >= guess ORDER BY pay LIMIT 1) first""",
+    "SELECT x FROM (VALUES ({})) v(guess) JOIN searched ON pay BETWEEN guess AND guess + 1",
+    "SELECT x FROM (VALUES ({})) v(guess) ASOF JOIN searched ON guess <= pay",
 ]
 
 

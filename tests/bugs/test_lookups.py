@@ -45,12 +45,23 @@ def test_a_lookup_raises_no_error_for_a_row_that_an_earlier_one_dropped(agree):
     agree(f"{earlier}, LATERAL ({failing}) z ORDER BY 1")
 
 
-@known_issue("a chain of eight LATERAL lookups is too large", fails_with="AssertionError.*54001")
 def test_n26_ten_lookups_may_each_read_the_one_before(agree):
     agree(lookups(CHAINED, 10))
 
 
-@known_issue("an unread item fails beside a subquery", fails_with="AssertionError.*22012")
+@known_issue("a chain of eight LATERAL lookups is too large", fails_with="AssertionError.*54001")
+def test_n26_so_may_ten_that_take_the_second_row(agree):
+    agree(lookups(f"{CHAINED} OFFSET 1", 10))
+
+
+BESIDE_UNREAD = """SELECT id, (SELECT {}(id) FROM t WHERE id < o.id)
+    FROM (SELECT id, random() AS drawn, 10 / (id - 2) AS unread FROM t) o ORDER BY 1"""
+
+
 def test_sql35_an_item_that_nothing_reads_cannot_fail(agree):
-    agree("""SELECT id, (SELECT max(id) FROM t WHERE id < o.id)
-        FROM (SELECT id, random() AS drawn, 10 / (id - 2) AS unread FROM t) o ORDER BY 1""")
+    agree(BESIDE_UNREAD.format("max"))
+
+
+@known_issue("an unread item fails beside a subquery", fails_with="AssertionError.*22012")
+def test_sql35_nor_can_it_beside_a_subquery_that_is_no_lookup(agree):
+    agree(BESIDE_UNREAD.format("sum"))

@@ -109,10 +109,6 @@ def test_sql31_a_text_is_still_no_number(both_refuse, item):
     both_refuse(f"SELECT {item} FROM {PLANS}")
 
 
-@known_issue(
-    "EXCEPT ALL and INTERSECT ALL count as rows that can vary",
-    fails_with="40001: rows that cannot be computed again",
-)
 @pytest.mark.parametrize(
     ("operator", "others", "rows"), [("EXCEPT", 1_000, 599_000), ("INTERSECT", 500_000, 500_000)]
 )
