@@ -36,6 +36,6 @@ An end's pass says *unknown*, so the beginning within ADBC's `commit()` still ne
 ## Cost
 
 None of it was timed. A Go transaction makes one more synced write to the catalog, or two if it commits no change, all in one row for each user.
-ADBC makes one more for a `commit()` without changes and for a change of autocommit, and only once it has prepared a write or has reconnected.
+ADBC makes one more for a `commit()` without changes and for a change of autocommit, and only once it has prepared a write or has reconnected. Turning autocommit off is always recorded, since an ingestion needs no handle.
 
 Formats: a pass, a Go handle, a transaction's id and a row of `passes` have more fields. Those without them are still read, as `tests/upgrades/test_flight_clients.py` shows.

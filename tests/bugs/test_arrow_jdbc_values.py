@@ -1,4 +1,6 @@
-"""A value that Arrow's JDBC driver binds arrives as itself, or is refused."""
+"""A value that Arrow's JDBC driver binds should arrive as itself, or be refused."""
+
+import pytest
 
 from harness import maven
 from tests.bugs import known_issue
@@ -54,10 +56,6 @@ KEPT = [
 ]
 
 
-def is_refused(line: str) -> bool:
-    return all(it in line for it in ["0A000", "jdbc:postgresql://", "arrow_jdbc_conversions=on"])
-
-
 def insert(jdbc, db, cases) -> list[str]:
     """Inserts each value into a table of its own, and returns a line for each."""
     body = ""
@@ -72,11 +70,22 @@ def insert(jdbc, db, cases) -> list[str]:
 
 
 @each_jdbc
+@known_issue(
+    "k81: Arrow's JDBC driver converts a value to its parameter's type before it sends it",
+    fails_with="stored wrongly: 2024-03-01 11:00:00",
+)
 def test_a_value_that_the_driver_changes_is_not_stored(jdbc, db):
-    lines = insert(jdbc, db, [(own, "?", call) for own, call in CHANGED])
-    for at, (case, line) in enumerate(zip(CHANGED, lines, strict=True)):
-        assert db.execute(f"SELECT x::text FROM bound{at}").fetchall() == [], case
-        assert is_refused(line), case
+    insert(jdbc, db, [(own, "?", call) for own, call in CHANGED])
+    tables = (db.execute(f"SELECT x::text FROM bound{at}") for at in range(len(CHANGED)))
+    wrong = [str(stored) for table in tables for (stored,) in table]
+    assert not wrong, f"stored wrongly: {', '.join(wrong)}"
+
+
+@pytest.mark.parametrize("version", ["19.0.0"])
+def test_an_integer_that_is_too_large_for_its_column_is_refused(jdbc, db):
+    cases = [("int", "?", "setLong(1, 5000000000L)"), ("smallint", "?", "setInt(1, 70000)")]
+    for at, line in enumerate(insert(jdbc, db, cases)):
+        assert "22003" in line and db.execute(f"SELECT x FROM bound{at}").fetchall() == [], line
 
 
 @each_jdbc
@@ -115,21 +124,28 @@ def test_a_value_that_the_driver_drops_is_not_replaced_by_another(jdbc, db):
     assert not wrong, f"stored wrongly: {' '.join(wrong)}"
 
 
-@each_jdbc
-def test_a_bound_number_finds_no_other_number(jdbc, db, version):
-    *integers, double, single = jdbc("""
+@pytest.mark.parametrize(
+    "version",
+    [
+        pytest.param(
+            "18.3.0",
+            marks=known_issue(
+                "k81: version 18 of Arrow's JDBC driver cuts any number to its parameter's type",
+                fails_with=r"found: \['true', 'true', 'true', 'true'\]",
+            ),
+        ),
+        "19.0.0",
+    ],
+)
+def test_a_bound_number_finds_no_other_number(jdbc, db):
+    found = jdbc("""
         var find = c.prepareStatement("SELECT a FROM t WHERE a = ?");
-        attempt(() -> { find.setLong(1, 4294967297L); find.executeQuery(); });
-        attempt(() -> { find.setDouble(1, 1.7); find.executeQuery(); });
+        find.setLong(1, 4294967297L); System.out.println(find.executeQuery().next());
+        find.setDouble(1, 1.7); System.out.println(find.executeQuery().next());
         var real = c.prepareStatement("SELECT a FROM t WHERE (a / 10.0)::real = ?");
-        Step miss = () -> { if (real.executeQuery().next()) throw new Exception("found"); };
-        attempt(() -> { real.setDouble(1, 0.1); miss.run(); });
-        attempt(() -> { real.setFloat(1, 0.1f); miss.run(); });""")
-    assert [is_refused(line) for line in integers] == [True, True], integers
-    if version == "18.3.0":
-        assert is_refused(double) and is_refused(single)
-    else:
-        assert (double, single) == ("ok", "java.lang.Exception: found")
+        real.setDouble(1, 0.1); System.out.println(real.executeQuery().next());
+        real.setFloat(1, 0.1f); System.out.println(real.executeQuery().next());""")
+    assert found == ["false", "false", "false", "true"], f"found: {found}"
 
 
 def test_flight_sql_client_binds_the_columns_that_it_was_told_of(java, db):

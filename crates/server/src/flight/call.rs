@@ -19,7 +19,7 @@ use super::ingest::Ingestion;
 use super::jdbc_times::refuse_times;
 use super::pages::{client_schema, paginate};
 use super::results::roundings_of;
-use super::transactions::{Scope, already_open, check_end_in_sql};
+use super::transactions::{Scope, already_open, check_end_in_sql, has_empty_inherited_block};
 
 /// What a call's reply depends on, besides its outcome.
 #[derive(Default)]
@@ -140,7 +140,11 @@ impl Call {
         let began_in_block = self.begin(session);
         let running = async {
             let mut statements = session.parse(&ingestion.sql).await?;
-            self.restrictions.check_writes(session, &statements)?;
+            // Nobody would commit the rows, if the driver has changed to autocommit.
+            let mut restrictions = self.restrictions;
+            restrictions.may_lack_block |=
+                matches!(self.scope, Scope::Open) && has_empty_inherited_block(session);
+            restrictions.check_writes(session, &statements)?;
             let copy = statements.pop().ok_or_else(|| Error::internal("nothing is ingested"))?;
             for definition in &statements {
                 session.execute(definition, Vec::new(), false).await?;

@@ -134,7 +134,9 @@ impl Service {
     }
 
     fn call_of(&self, command: &Command, prepared: &Prepared) -> Call {
-        let is_unprepared = is_unprepared(command);
+        // ADBC names no transaction in an ingestion, as in a prepared statement.
+        let is_ingestion = matches!(command, Command::CommandStatementIngest(_));
+        let is_unprepared = is_unprepared(command) && !(is_ingestion && self.client.is_adbc());
         let scope = Scope::of(prepared.transaction.as_deref());
         if is_unprepared {
             self.note_named(scope);

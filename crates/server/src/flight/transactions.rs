@@ -134,11 +134,17 @@ pub async fn begin(flight_session: &Arc<FlightSession>, client: Client) -> Resul
 /// ADBC has shown that it has no block, so nobody would commit the one that its old pass has brought.
 pub async fn forget_inherited_block(flight_session: &Arc<FlightSession>) {
     let mut session = flight_session.turn().await;
-    let id = session.drivers_block();
-    let is_inherited = id.is_some() && !flight_session.transaction_ids.lock().contains(id);
-    if is_inherited && !session.has_uncommitted_changes() {
+    if has_empty_inherited_block(&session) {
         session.forget_block().await;
     }
+}
+
+/// Whether its block has come with a pass, and has no changes. The driver may have ended that since.
+pub fn has_empty_inherited_block(session: &Turn) -> bool {
+    let id = session.drivers_block();
+    id.is_some()
+        && !session.flight_session.transaction_ids.lock().contains(id)
+        && !session.has_uncommitted_changes()
 }
 
 /// Holds a `COMMIT` or a `ROLLBACK` in the driver's block `id` to the rules of `EndTransaction`.

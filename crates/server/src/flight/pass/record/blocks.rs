@@ -71,7 +71,9 @@ impl Record {
     pub async fn leave_mode(&self, client: Client, left: Mode) -> Result<()> {
         let state = &mut *self.state.lock().await;
         let is_wrong = |it: &Correction| state.corrections.mode_of(*it) == left;
-        if let Some(shown) = client.adbc_pass().filter(|it| state.may_hold_writes && is_wrong(it)) {
+        // An ingestion needs no handle. It refuses by itself a block that the driver may have left.
+        let matters = state.may_hold_writes || left == Mode::Autocommit;
+        if let Some(shown) = client.adbc_pass().filter(|it| matters && is_wrong(it)) {
             let correction = shown.with_mode(Mode::Unknown);
             self.change(self.session, move |it| it.corrections.add(correction)).await?;
             state.corrections.add(correction);
