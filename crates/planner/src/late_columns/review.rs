@@ -34,7 +34,9 @@ impl Planner {
             let Some(fetch) = plan.joins().into_iter().find(|join| join.id == first_new) else {
                 continue;
             };
-            let pivot = self.pivot_of_fetch(fetch, trigger, "fetched late", plan.clone());
+            let mut pivot = self.pivot_of_fetch(fetch, trigger, "fetched late", plan.clone());
+            // The log shows this as the join's first change, so its allowance pays for it.
+            pivot.payers.extend(Some(fetch.account).filter(|&it| self.allowance.affords(it)));
             self.apply(&Address::of_plan(index), pivot);
         }
     }
