@@ -87,7 +87,7 @@ def test_a_stalled_reader_costs_the_coordinator_no_memory(tpch, connection, tag,
 
 
 def test_slices_that_overfill_the_window_do_not_end_a_users_only_result(own_cluster):
-    """Its one slice has 400 MB, all of which arrives however little the client asks for."""
+    """Its slices have 400 MB together, and all end however little the client asks for."""
     noise = ", ".join(f"md5((value + {number} * 200000)::text)" for number in range(64))
     rows = f"SELECT concat({noise}) FROM generate_series(1, 200000)"
     with own_cluster.connect() as connection:

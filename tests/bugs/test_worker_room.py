@@ -137,7 +137,6 @@ def test_n21_one_key_has_the_room_that_many_keys_have(tmp_path):
         assert db.execute(sql.format(1)).fetchall() == [(1_000_000,)]
 
 
-@known_issue("of several queries that fill a disk the largest fails", fails_with="DiskFull 53100")
 @pytest.mark.long
 def test_n21_queries_that_fit_a_disk_in_turn_all_end(tmp_path):
     sql = "SELECT repeat(p, 8) FROM (SELECT md5(x::text) p FROM range(250000) t(x)) ORDER BY p"

@@ -129,6 +129,8 @@ pub struct ExchangeEntry {
     /// The lost positions whose slices may not have been reopened. Placement looks only at these, so
     /// that recovery takes time linear in the loss.
     unattended: BTreeSet<usize>,
+    /// The attempts whose outputs could not be read while their holders were heard.
+    unreadable: BTreeSet<AttemptId>,
     /// Some of its outputs could come out differently if they were computed again.
     unrepeatable: bool,
     /// Some of its outputs have had a replica.

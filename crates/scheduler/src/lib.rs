@@ -37,7 +37,6 @@ mod workers;
 pub use admission::{Elsewhere, Limits, Wait};
 pub use event::{Action, Event, Location};
 pub use execution::{Replayed, cannot_resume};
-pub use release::WIDEST_WINDOW;
 pub use scan_task::ScanTask;
 pub use scheduler::Scheduler;
 pub use trace::Trace;

@@ -4,8 +4,8 @@
 //! saved, and its worker keeps it until the client has all of it. A client that does not read holds
 //! back the slices of its own result, and nothing else.
 //!
-//! Any number of slices may be running when a client stops. So they are fetched only while the
-//! coordinator holds less than the widest window, and the others wait on their workers, uncommitted.
+//! Any number of slices may be running when a client stops. So one is fetched only if it fits into the
+//! widest window or nothing else is held, and the others wait on their workers, uncommitted.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -24,7 +24,7 @@ const WINDOW: Bytes = Bytes::mib(32);
 /// A fast client must not run out of rows while a slice is made, so the window widens by what it
 /// reads in this time, up to the widest.
 const LEAD: Duration = Duration::from_secs(1);
-pub const WIDEST_WINDOW: Bytes = Bytes::mib(256);
+const WIDEST_WINDOW: Bytes = Bytes::mib(256);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Page {
@@ -159,8 +159,9 @@ impl Releases {
     /// Has the coordinator fetch the finished attempts that it has room for.
     pub fn collect(&mut self, cx: &mut Context<'_>, query: QueryId, ledger: &Ledger) {
         self.unfetched.retain(|(_, attempt), _| ledger.attempts().contains_key(attempt));
-        while let Some(&(slice, _)) = self.unfetched.keys().next()
-            && self.bytes_on_their_way() + self.early_bytes_before(slice) < WIDEST_WINDOW
+        while let Some((&(slice, _), next)) = self.unfetched.first_key_value()
+            && let held = self.bytes_on_their_way() + self.early_bytes_before(slice)
+            && (held.0 == 0 || held + next.outputs[0].size.bytes <= WIDEST_WINDOW)
             && let Some(((_, attempt), mut finished)) = self.unfetched.pop_first()
         {
             let (exchange, rows) = (finished.outputs[0].exchange, finished.outputs[0].size.rows);

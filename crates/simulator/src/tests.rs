@@ -166,6 +166,17 @@ fn n14_rows_that_can_vary_are_not_drawn_again_at_every_stall() {
     simulate_stalls(72_224_789).unwrap();
 }
 
+/// Each stall of its holder ended with a damaged output counting as whole again.
+#[test]
+fn a_damaged_output_is_made_again_although_its_holder_keeps_stalling() {
+    simulate_stalls(81_003_594).unwrap();
+}
+
+#[test]
+fn a_fetch_of_late_columns_that_a_review_adds_has_made_one_of_its_changes() {
+    crate::simulate_late_columns(81_012_752).unwrap();
+}
+
 #[test]
 fn run9_poison_is_found_although_each_crash_makes_its_query_start_over() {
     assert!(simulate_poison(72_326_145).unwrap().0.contains_key("poison was found"));

@@ -88,6 +88,7 @@ impl QueryExecution {
                         self.do_without_silent(cx, holder);
                     }
                     Some(holder) => {
+                        self.ledger.note_unreadable(exchange, writer);
                         self.exclusions.exclude_holder(cx, holder);
                         self.trace.expenses.blame(holder, DiscardReason::Unreadable);
                         self.lose_outputs(cx, holder, Loss::Gone);
@@ -371,8 +372,9 @@ impl QueryExecution {
     ) {
         let entry = self.ledger.stage(output.stage);
         let is_page = entry.is_result() && exchange == entry.stage.fragment.sink.exchange;
-        let is_silent = cx.is(output.holder, Liveness::Silent);
-        let is_late = is_silent || self.stalls.keeps_stalling(output.holder);
+        let may_be_there = !self.ledger.is_unreadable(exchange, output.attempt);
+        let is_silent = may_be_there && cx.is(output.holder, Liveness::Silent);
+        let is_late = is_silent || may_be_there && self.stalls.keeps_stalling(output.holder);
         if entry.stage.repeats(exchange) && !is_page && is_late {
             return self.ledger.want_second_source(output.stage, output.slice, output.holder);
         }

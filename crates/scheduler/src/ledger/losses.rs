@@ -75,8 +75,20 @@ impl Ledger {
                     || self.second_sources.contains_key(&(output.stage, output.slice)))
         };
         for exchange in self.exchanges.values_mut() {
-            exchange.lost.retain(|&position| !stands(&exchange.outputs[position]));
+            exchange.lost.retain(|&position| {
+                let output = &exchange.outputs[position];
+                !stands(output) || exchange.unreadable.contains(&output.attempt)
+            });
         }
+    }
+
+    /// What `writer` wrote to `exchange` is of no use, even if its holder falls silent and comes back.
+    pub fn note_unreadable(&mut self, exchange: ExchangeId, writer: AttemptId) {
+        self.exchanges.entry(exchange).and_modify(|entry| _ = entry.unreadable.insert(writer));
+    }
+
+    pub fn is_unreadable(&self, exchange: ExchangeId, writer: AttemptId) -> bool {
+        self.exchanges.get(&exchange).is_some_and(|entry| entry.unreadable.contains(&writer))
     }
 
     /// Whether any of these outputs of `exchange` cannot be read at present.

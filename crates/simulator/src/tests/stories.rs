@@ -278,6 +278,20 @@ fn n31_the_spill_of_an_attempt_that_a_pivot_dismissed_is_logged_once() {
 }
 
 #[test]
+fn run2_a_page_that_would_overfill_the_window_stays_on_its_worker() {
+    let mut story = Story::in_mid_probe();
+    let pages = [100, 100, 100, 400].map(|mib| {
+        let (worker, task) = story.running.remove(0);
+        story.finish_with(worker, &task, Size { bytes: Bytes::mib(mib), ..FEW_ROWS });
+        task.attempt
+    });
+    for (pages_read, fetched) in [(0, 2), (1, 3), (2, 3), (3, 4)] {
+        story.step(Event::Consumed { query: QUERY, rows: Rows(pages_read * FEW_ROWS.rows.0) });
+        assert_eq!(story.released, pages[..fetched]);
+    }
+}
+
+#[test]
 fn a_silent_workers_slice_commits_once() {
     let [first, second, sleeper] = WORKERS;
     let mut story = Story::in_mid_probe();

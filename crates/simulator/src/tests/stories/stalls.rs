@@ -51,6 +51,35 @@ fn n14_a_replaced_output_is_kept_until_its_last_reader_has_ended() {
 }
 
 #[test]
+fn an_output_that_failed_a_read_does_not_come_back_with_its_holder() {
+    let (mut story, holder) = Story::in_mid_probe_of(false);
+    let others: Vec<_> = WORKERS.into_iter().filter(|&it| it != holder).collect();
+    let sealed = story.orders.iter().find_map(|(_, order)| match order {
+        Order::Seal { manifest, .. } => Some((manifest.exchange, manifest.outputs[0].attempt)),
+        _ => None,
+    });
+    let (exchange, attempt) = sealed.unwrap();
+    // Each failure of a slice puts its stage off for longer, and with it the recomputation.
+    let slice = story.running[0].1.slice.clone();
+    for _ in 0..10 {
+        while story.running.iter().all(|it| it.1.slice != slice) {
+            story.hear_only(&WORKERS);
+        }
+        let (worker, task) = story.running.extract_if(.., |it| it.1.slice == slice).next().unwrap();
+        story.end(worker, &task, Err(Failure::Interrupted(String::new())));
+    }
+    let (worker, task) = story.running.remove(0);
+    let (holder, reason) = (holder.to_string(), String::new());
+    story.end(worker, &task, Err(Failure::Unreadable { exchange, attempt, holder, reason }));
+    for (worker, stopped) in std::mem::take(&mut story.running) {
+        story.end(worker, &stopped, Err(Failure::Cancelled));
+    }
+    story.hear_only(&others);
+    (0..6).for_each(|_| story.hear_only(&WORKERS));
+    assert!(story.running[0].1.stage < task.stage, "the small table is read again as it was");
+}
+
+#[test]
 fn big1_a_worker_whose_disk_was_full_is_tried_again_and_later_each_time() {
     let (mut story, [full, other, _]) = (Story::in_mid_probe(), WORKERS);
     let waits = [(); 3].map(|()| {
