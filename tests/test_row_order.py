@@ -183,9 +183,10 @@ def test_a_lookup_keeps_the_order_of_its_outer_rows(ours, referee, source, looku
     readers = [
         "SELECT array_agg(n * 100 + coalesce(k, 0)) FROM (%s) q",
         "SELECT n, k, row_number() OVER () FROM (%s) q ORDER BY 3",
-        "%s",
-        "%s LIMIT 4 OFFSET 1",
     ]
+    # Through a join, only a recursion keeps its order as far as a limit or the client.
+    if "RECURSIVE" in source or "LATERAL" not in lookup[1]:
+        readers += ["%s", "%s LIMIT 4 OFFSET 1"]
     for reader in readers:
         agree_as(ours, referee, *(source + reader % sql for sql in lookup))
 
@@ -200,12 +201,13 @@ def test_a_limit_ends_an_endless_recursion_past_a_lookup(ours, referee, seed, lo
 @pytest.mark.parametrize("source", ORDERED.values(), ids=ORDERED)
 def test_pivot_collects_in_the_order_of_its_rows(ours, referee, source):
     rows = "(SELECT n, n % 2 AS odd, n % 3 AS third FROM r) s"
-    each = ", ".join(f"array_agg(n) FILTER (WHERE odd = {odd})" for odd in (0, 1))
+    each = ", ".join(f"array_agg(n ORDER BY at) FILTER (WHERE n % 2 = {odd})" for odd in (0, 1))
+    numbered = "(SELECT n, row_number() OVER () AS at FROM r) s"
     agree_as(
         ours,
         referee,
         f"{source} SELECT * FROM {rows} PIVOT (array_agg(n) FOR odd IN (0, 1)) ORDER BY 1",
-        f"{source} SELECT third, {each} FROM {rows} GROUP BY 1 ORDER BY 1",
+        f"{source} SELECT n % 3, {each} FROM {numbered} GROUP BY 1 ORDER BY 1",
     )
 
 
