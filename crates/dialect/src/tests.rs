@@ -92,6 +92,7 @@ async fn errors_have_their_sqlstates() {
         ("SELECT k, count(*) FROM a", SqlState::GROUPING_ERROR),
         ("SELECT 'ten'::int", SqlState::INVALID_TEXT_REPRESENTATION),
         ("SELECT v / (k - 1) FROM a", SqlState::DIVISION_BY_ZERO),
+        ("SELECT CASE k WHEN 1 / (v - 4) THEN 1 END FROM a", SqlState::DIVISION_BY_ZERO),
         ("SELECT v * 9223372036854775807 FROM a", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
         ("SELECT (SELECT k FROM a)", SqlState::CARDINALITY_VIOLATION),
     ] {

@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::expr_fn::min;
-use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
+use datafusion::logical_expr::expr::{AggregateFunction, Case, ScalarFunction};
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Window, cast, lit, when,
 };
@@ -21,7 +21,8 @@ use super::text::{
 use crate::aggregates::{
     ARRAY_AGG, SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named,
 };
-use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
+use crate::algebra::{aggregate, columns, contains, map_exprs, named, project, take};
+use crate::effects::is_fallible;
 use crate::error::raise;
 use crate::functions::time::{
     DISTINCT_INTERVALS, INTERVAL, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE,
@@ -33,6 +34,7 @@ use crate::functions::{
     WITHOUT_REPEATS, direction, holds_plain_numeric, is_equal_by_key, is_ordered_by_key,
     is_plain_numeric, numeric_type, padded_width,
 };
+use crate::subquery::is_subquery;
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|data_type| holds_interval(&data_type))
@@ -114,6 +116,22 @@ fn refuse<T>(what: &str) -> Result<T> {
     Err(raise(Error::unsupported(format!("{what} of values of this type"))))
 }
 
+/// DataFusion computes no `WHEN` for a row whose operand is NULL, and so misses its error. Such a `CASE`
+/// is given a comparison in each `WHEN`, unless its operand is unfit to be repeated.
+fn test_null_operands_too(case: &mut Case, schema: &DFSchema) {
+    let can_fail = |test: &Expr| test.any_column_refs() && is_fallible(test, schema);
+    let is_unfit =
+        |part: &Expr| part.is_volatile_node() || is_subquery(part) || matches!(part, Expr::Case(_));
+    let has_fallible_test = case.when_then_expr.iter().any(|(test, _)| can_fail(test));
+    let operand = case
+        .expr
+        .take_if(|it| has_fallible_test && it.any_column_refs() && !contains(it, is_unfit));
+    let Some(operand) = operand else { return };
+    for (test, _) in &mut case.when_then_expr {
+        **test = Expr::clone(&operand).eq(std::mem::take(test));
+    }
+}
+
 /// One node of an expression, whose operands have one type by now.
 pub fn expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     match &mut expr {
@@ -126,6 +144,7 @@ pub fn expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 let tests = case.when_then_expr.iter_mut().map(|(test, _)| &mut **test);
                 measure(tests.chain([operand]), schema)
             }
+            test_null_operands_too(case, schema)
         }
         Expr::WindowFunction(call) => {
             let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
