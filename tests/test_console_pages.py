@@ -69,7 +69,7 @@ def test_a_script_and_its_rows_outlive_a_visit_to_another_page(console):
             page.get_by_role("navigation").get_by_role("link", name=name).click()
         expect(page.get_by_role("main")).to_contain_text(shown)
     page.get_by_role("button", name="Cancel").click()
-    expect(page.get_by_role("alert")).to_contain_text("Cancelled")
+    expect(page.get_by_role("alert")).to_contain_text("canceling statement due to user request")
 
 
 def test_opening_a_query_in_the_editor_can_be_undone(console, db):

@@ -45,12 +45,11 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
       return true;
     },
   });
-  const draft = openDraft();
-  return new EditorView({
+  const { doc, edit } = openDraft();
+  const view = new EditorView({
     parent,
     root: parent,
-    ...draft,
-    scrollTo: draft.selection && EditorView.scrollIntoView(draft.selection.head),
+    doc,
     extensions: [
       Prec.highest(runKey),
       basicSetup,
@@ -63,6 +62,8 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
       EditorView.updateListener.of((it) => it.docChanged && saveDraft(it.state.doc.toString())),
     ],
   });
+  if (edit) view.dispatch(edit);
+  return view;
 }
 
 /** Completes the names of these tables and their columns, and `columns` without a table. */

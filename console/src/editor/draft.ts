@@ -10,12 +10,18 @@ const AUTHOR = "draft's author";
 const FIRST = "SELECT name, row_count, analyzed_at\nFROM system.tables\nORDER BY row_count DESC;\n";
 
 let draft = sessionStorage.getItem(KEY) ?? FIRST;
-let selection: { anchor: number; head: number } | undefined;
+/** The text before a statement was added, and where that statement is now. */
+let added: { before: string; selection: { anchor: number; head: number } } | undefined;
 
-/** What a new editor begins with. */
+/** What a new editor begins with. An added statement comes as an edit, so that it can be undone. */
 export function openDraft() {
-  const opened = { doc: draft, selection };
-  selection = undefined;
+  const edit = added && {
+    changes: { from: 0, to: added.before.length, insert: draft },
+    selection: added.selection,
+    scrollIntoView: true,
+  };
+  const opened = { doc: added?.before ?? draft, edit };
+  added = undefined;
   return opened;
 }
 
@@ -33,17 +39,18 @@ export function saveDraft(sql: string) {
 export function addToDraft(sql: string) {
   // The editor counts a line's end as one character.
   const statement = sql.replace(/\r\n?/g, "\n").trim();
+  const before = draft;
   const kept = draft === FIRST ? "" : draft.trimEnd();
   const gap = kept === "" ? "" : kept.endsWith(";") ? "\n\n" : "\n;\n\n";
   saveDraft(kept.endsWith(statement) ? kept : kept + gap + statement);
-  selection = { anchor: draft.length, head: draft.length - statement.length };
+  added = { before, selection: { anchor: draft.length, head: draft.length - statement.length } };
 }
 
 /** The page still has the text, should its author log in again. */
 export const unstoreDraft = () => sessionStorage.removeItem(KEY);
 
 export function forgetDraft() {
-  [draft, selection] = [FIRST, undefined];
+  [draft, added] = [FIRST, undefined];
   unstoreDraft();
 }
 
