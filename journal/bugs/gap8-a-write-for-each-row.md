@@ -1,4 +1,4 @@
-# gap8: `executemany` writes under 100 rows a second (open: it is work on speed)
+# gap8: `executemany` wrote under 100 rows a second
 
 **How it shows.** pandas' `to_sql` through psycopg 3 took 13 to 16 s for 1,000 rows, and under 0.2 s with `method="multi"`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The driver sends an `INSERT` for each row, and each is a query on the cluster.
 
-**Why it stays.** The cure is to join a pipeline's runs of one statement into one write. It breaks no promise.
+**Fix.** A pipeline's runs of one `INSERT … VALUES` are one write (`session/batch.rs`).
 
-**Test.** `test_gap8_…` in `tests/bugs/test_open_limits.py`, expected to fail. It counts the writes, and times nothing.
+**Test.** `test_gap8_…` in `tests/bugs/test_open_limits.py`. It counts the writes, and times nothing.

@@ -177,7 +177,6 @@ def test_r12_random_rows_outlive_a_restart_and_one_fault(tmp_path):
         assert connection.execute("MOVE ALL IN c").statusmessage == "MOVE 599999"
 
 
-@known_issue("each row of executemany is a write of its own", fails_with="assert 20 == 1")
 def test_gap8_a_pipeline_of_one_insert_is_one_write(cluster):
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE piped (n int)")

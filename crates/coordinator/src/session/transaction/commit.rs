@@ -232,7 +232,6 @@ impl Session {
         }
         let mut first = committing();
         if transaction.kind != Kind::Statement {
-            // The commit checks each right too, but calls the loss of one a conflict.
             self.check_still_admin().await?;
             self.interrupt.guard(first.secure()).await?;
         }
