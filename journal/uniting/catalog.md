@@ -39,6 +39,8 @@ Found on the way, by reading:
 
 A damaged record of a file still fails the upgrade, as it failed every query of a stored table before. So does a damaged row of `directory` at a start.
 
-## A wrong guess
+## Wrong guesses
+
+The backup of `2a11e0a` lacked the files of two tables after the upgrade, which looked like a purge by the new code. That version had deleted them itself: its archive has no copy.
 
 The test of settling failed at first for every member. The tests' epoch was `u64::MAX`, which is stored as -1, the mark of a settled write. The code was right.

@@ -8,9 +8,10 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from harness import disks
 from harness.cluster import Cluster, wait_until
 from tests.bugs import known_issue, on_each_catalog
-from tests.bugs.test_recovery import RECOVER, lose_catalog, replace_catalog
+from tests.bugs.test_recovery import ACCEPT, RECOVER, lose_catalog, replace_catalog
 from tests.bugs.test_upgrade import in_catalog, move_to_postgres
 from tests.test_catalog_quorum import SOON
 from tests.upgrades import VERSIONS, ask, cluster_in, unpack
@@ -93,6 +94,39 @@ def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, ve
         assert ask(cluster, "root", RECOVER).get("rows") == []
         assert ask(cluster, "root", "SELECT * FROM after_the_upgrade").get("rows") == [["1"]]
         assert differences(cluster, version, answers["questions"]) == {}
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_such_a_backup_keeps_its_rows_through_updates_deletes_and_rewrites(tmp_path, version):
+    changes = [
+        "UPDATE t SET x = 'changed' WHERE n = 1",
+        "DELETE FROM many WHERE n > 10",
+        "VACUUM many",
+        "DELETE FROM single",
+        "ALTER TABLE orders DROP qty",
+    ]
+    then = {
+        "SELECT string_agg(x, ' ' ORDER BY n) FROM t": "one two",
+        "SELECT count(*) FROM many": "500",
+        "SELECT n FROM single": "1",
+        "SELECT qty FROM orders": "1",
+    }
+    # That version had itself deleted the files of these tables.
+    lost = ["dropped", "grown"] if version == "2a11e0a" else []
+    then |= {f"SELECT * FROM {it}": "1" for it in ["dropped", "grown"] if it not in lost}
+    with upgraded(version, tmp_path, "sqlite") as (cluster, _):
+        for sql in changes:
+            assert "error" not in ask(cluster, "root", sql), sql
+        # Once these files have gone, so have all others that nothing keeps.
+        before = {*disks.copy_counts(cluster.workers)}
+        assert "error" not in ask(cluster, "root", "CREATE TABLE passing AS SELECT 1 AS n")
+        assert (passing := {*disks.copy_counts(cluster.workers)} - before)
+        assert "error" not in ask(cluster, "root", "DROP TABLE passing")
+        wait_until(lambda: passing.isdisjoint(disks.copy_counts(cluster.workers)), "a purge")
+        lose_catalog(cluster, tmp_path / "backup.db")
+        assert ask(cluster, "root", ACCEPT).get("rows") == [[it, "1"] for it in lost]
+        for sql, value in then.items():
+            assert ask(cluster, "root", sql).get("rows") == [[value]], sql
 
 
 @on_each_catalog
