@@ -9,3 +9,5 @@
 **Why it stays.** The cure is new operators.
 
 **Test.** `test_n19_…` in `tests/bugs/test_open_limits.py`, with `-m long`, expected to fail.
+
+**Since then.** Joins by a range or by `OR` [search](../../docs/joins.md), and the test of a range passes. `IGNORE NULLS` is as it was.

@@ -22,3 +22,9 @@
 | Files agree with their folders | The reader of any list of rows checks partitions that the footer does not prove, refuses periods, and makes pandas' index from the rows' positions. `FORCES_NOT_NULL` is among the rules that are taken off a column. | `formats/src/scan/tests/folders.rs`, `no_rule_of_a_load_stays_on_its_columns` |
 | Views trust only total functions | `array_overlaps` and `__first_match_by` are only harmless. So a hiding view with one is computed apart. | `a_hiding_view_trusts_neither_overlaps_nor_lookups` |
 | One decider of order | `ASOF` and `PIVOT` are bound to nodes that `typing/order.rs` knows, and lookups are made after it has put its keys in. | The last tests of `tests/test_row_order.py` |
+
+## What the tests found
+
+- **The random expressions draw from both lists of forms, so the same seed made new ones.** One showed a difference that both programs had: `CASE a WHEN b` missed an error of `b` where `a` was NULL. An excuse in the judge was the other way. Instead, such a `CASE` now gets a comparison in each `WHEN`. One whose operand is volatile, or has a subquery or a `CASE`, still misses that error, since the operand would be repeated.
+- **A first test of order asked too much.** A series that is joined reaches the client in any order, as the manual says and as `18898b89` does under forced pivots. `ASOF JOIN` is such a join.
+- **A bad date in a load got 22P02 for 22008,** since our first union of the two readers wrapped its cause.

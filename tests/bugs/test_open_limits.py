@@ -190,11 +190,6 @@ def test_c34_the_coordinator_computes_a_batch_of_long_rows(cluster):
     assert run(cluster, sql) == [(20_000 * 16_000,)]
 
 
-@known_issue(
-    "joins by a range or by OR take the square of their rows",
-    fails_with=r"assert \S+ < \(8 \*",
-    strict=False,
-)
 @pytest.mark.long
 def test_n19_a_range_join_of_four_times_the_rows_takes_under_eight_times_as_long(cluster):
     """It counts time, so it needs an idle machine."""
