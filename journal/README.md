@@ -147,6 +147,9 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Does a record of clients under faults keep the promises?](record-of-044f2de5.md) | No row of 68,464 statements was wrong, doubled or lost. Eight of 35 runs broke a lesser promise. |
 | [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
 | [Which work was in history, and not in `18898b89`?](unreleased-work.md) | Features and speed work. [`uniting/`](uniting/) tells how it was brought in. |
+| [How were the two lines united?](uniting/README.md) | With the one's structure and the other's rules. The freight joins take 1.03 of their time. |
+| [Which fixes never reached a release?](fixes-that-were-lost.md) | About 25, of which most have left only their ids. |
+| [Where does the time go on 999 machines?](where-the-time-goes.md) | Half of a join is its tail, and a shuffle takes seven times the network's limit. |
 | [What do shorter loops in scans, joins and shuffles gain?](blocks-and-narrow-codes.md) | About 4% of the processor time. |
 | [How fast after joins in place?](speed-after-joins-in-place.md) | From 0.88 to 1.97 of the faster peer's time. |
 | [And on queries that were held out?](held-out-queries.md) | Slower than on those that we tuned to. Three others break the fifth promise. |
