@@ -71,6 +71,13 @@ const STACK_BYTES: usize = 256 << 20;
 const SMALLEST_CLUSTER: Capacity =
     Capacity { workers: 1, slots: 1, worker_memory: Bytes::mib(256), queries: 0 };
 
+pub struct DriverLimits {
+    pub scheduler: Limits,
+    /// The memory that open queries may take for the lists of their external files.
+    pub room_for_file_lists: Bytes,
+    pub catalog_wait: Duration,
+}
+
 #[derive(Clone)]
 pub struct Driver {
     pub terms: Arc<Terms>,
@@ -97,9 +104,7 @@ impl Driver {
     pub fn start(
         catalog: Catalog,
         id: u64,
-        limits: Limits,
-        room_for_file_lists: Bytes,
-        catalog_wait: Duration,
+        DriverLimits { scheduler: limits, room_for_file_lists, catalog_wait }: DriverLimits,
         spool_dir: PathBuf,
         tails: Arc<Tails>,
         workers: TcpListener,

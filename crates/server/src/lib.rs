@@ -29,7 +29,7 @@ use pivotwell_transport::{control, socket};
 use tokio_util::sync::CancellationToken;
 
 pub use http::{ConsoleConfig, ConsoleFile};
-use pivotwell_coordinator::driver::Driver;
+use pivotwell_coordinator::driver::{Driver, DriverLimits};
 use pivotwell_coordinator::logins::Logins;
 pub use pivotwell_coordinator::pg_types::TextColumn;
 pub use pivotwell_coordinator::sandbox::SANDBOX_COMMAND;
@@ -109,9 +109,11 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
     let driver = Driver::start(
         catalog.clone(),
         id,
-        config.limits,
-        config.file_list_memory,
-        config.catalog_wait,
+        DriverLimits {
+            scheduler: config.limits,
+            room_for_file_lists: config.file_list_memory,
+            catalog_wait: config.catalog_wait,
+        },
         config.dir.join("spool"),
         tables.tails(),
         workers,
