@@ -24,6 +24,8 @@ RUNS = [
     ["tests.checker.surprises"],
     ["tests.checker.hostile"],
     ["tests.checker.writes.keys"],
+    ["tests.checker.writes.changes"],
+    ["tests.checker.writes.loads"],
     ["tests.checker.writes.transactions"],
     ["tests.checker.writes.upkeep"],
     ["tests.checker.writes.upkeep", "--catalog", "postgres"],
