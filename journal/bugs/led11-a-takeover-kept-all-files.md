@@ -12,3 +12,5 @@ This also covers the time in which the query has no owner, which a pin by the ne
 **Test.** `test_led11_…` in `tests/bugs/test_worker_room.py`.
 
 **Second try,** by an independent test of the core. Answers held through 120 takeovers while tables were replaced. Room on the disks was not measured.
+
+**Later.** A journal now names revisions, and the keeper reads those. The killed coordinator itself still held every file back for 10 s. [That is 4 s now](../uniting/storage.md#led11-still-failed-at-times), if it is started again.

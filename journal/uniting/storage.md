@@ -36,7 +36,13 @@ that stays down still holds files for 10 s.
 `test_catalog_losses.py` has `UPDATE`, `MERGE`, gathered inserts and `COPY FROM STDIN`. Seeds 0 to 32 pass.
 The write checker had the first two, as `changes`, which its full run left out. `loads` is new, for the others.
 
-CHECKERS
+| Scenario | Seeds that held | Faults in each |
+|---|---|---|
+| `loads` | 8101, and 8201 on PostgreSQL | 60 |
+| `changes` | 8103, and 8203 on PostgreSQL | 60 |
+| `keys`, `transactions` | 8202, 8204 | 60 |
+| `upkeep` | 8104 on PostgreSQL | 60 |
+| `writes` | 8102, after the change below | 50 |
 
 The checker itself failed once, at seed 8102. It destroyed a file that a write had left over when it sorted its
 out-of-order rows, and expected an error. It now takes the largest new file.
