@@ -110,7 +110,7 @@ CASES = [
     for (row, kind), (column, way) in itertools.product(enumerate(KINDS), enumerate(WAYS))
 ]
 CASES += zip(["upload"] * 5, ["simple", "block", "call", "commit()", "simple"], FAULTS, strict=True)
-ALWAYS_RUN = [("insert", "block"), ("view", "extended"), ("user", "console"), ("merge", "simple")]
+ALWAYS_RUN = [("insert", "block"), ("view", "extended"), ("user", "console"), ("merge", "extended")]
 REFUSAL = "DO $$ BEGIN RAISE 'no room' USING ERRCODE = '53100'; END $$"
 NUMBERS = itertools.count()
 
