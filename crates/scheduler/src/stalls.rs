@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pivotwell_protocol::{StageId, WorkerId};
+use pivotwell_protocol::{AttemptId, StageId, WorkerId};
 
 use crate::fading::Fading;
 use crate::slow_holders::SPARED_DIVISOR;
@@ -16,6 +16,8 @@ const FEWEST_READERS: usize = 2;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 /// The longest grace after one false alarm. It doubles with each, up to twice the longest of them.
 const FIRST_GRACE: Duration = Duration::from_secs(2);
+/// Readers are told to wait for a silent holder, so its silences seldom fail the same read again.
+const MOST_EXCUSES: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct Stalls {
@@ -31,6 +33,8 @@ pub struct Stalls {
     /// For how long the work of a silent worker is waited for, whatever that costs.
     grace: Duration,
     longest_silence: Duration,
+    /// By its writer, when each silence began during which an output has failed a read.
+    excuses: BTreeMap<AttemptId, BTreeSet<Duration>>,
 }
 
 #[derive(Debug, Default)]
@@ -112,6 +116,13 @@ impl Stalls {
     /// Whether a `silence` is not yet much longer than others that have ended.
     pub fn may_be_a_stall(&self, silence: Duration) -> bool {
         silence < 2 * self.longest_silence
+    }
+
+    /// Whether its holder's silence, `since` this time, may explain a failed read of what `writer` wrote.
+    pub fn excuses(&mut self, writer: AttemptId, since: Duration) -> bool {
+        let silences = self.excuses.entry(writer).or_default();
+        silences.insert(since);
+        silences.len() <= MOST_EXCUSES
     }
 
     pub fn keeps_stalling(&self, holder: WorkerId) -> bool {

@@ -172,6 +172,12 @@ fn a_damaged_output_is_made_again_although_its_holder_keeps_stalling() {
     simulate_stalls(81_003_594).unwrap();
 }
 
+/// Its holder was silent whenever a reader reported the damage.
+#[test]
+fn a_thrashing_workers_silence_does_not_hide_its_damaged_output() {
+    simulate_thrashing(81_101_580).unwrap();
+}
+
 #[test]
 fn a_fetch_of_late_columns_that_a_review_adds_has_made_one_of_its_changes() {
     crate::simulate_late_columns(81_012_752).unwrap();

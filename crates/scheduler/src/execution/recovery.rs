@@ -82,9 +82,10 @@ impl QueryExecution {
             Failure::Unreadable { exchange, attempt: writer, .. } => {
                 // The coordinator's own failure to fetch a result names no committed output.
                 let own = (writer == id).then_some(attempt.worker);
-                match own.or_else(|| self.ledger.holder_of(exchange, writer)) {
+                let in_doubt = self.holder_past_excuses(cx, exchange, writer);
+                match own.or(in_doubt).or_else(|| self.ledger.holder_of(exchange, writer)) {
                     // Its silence explains the failure, which says nothing of what it holds.
-                    Some(holder) if cx.is(holder, Liveness::Silent) => {
+                    Some(holder) if in_doubt.is_none() && cx.is(holder, Liveness::Silent) => {
                         self.do_without_silent(cx, holder);
                     }
                     Some(holder) => {
@@ -136,6 +137,20 @@ impl QueryExecution {
             let most = if is_fault { MAX_FAILURES_BY_FAULTS } else { MAX_FAILURES };
             self.count_failure(cx, &attempt, error, most);
         }
+    }
+
+    /// The silent holder of an output that has failed a read, if too many of its silences have had to
+    /// explain that. One that keeps stalling may be silent whenever the news of its damaged file arrives.
+    fn holder_past_excuses(
+        &mut self,
+        cx: &Context<'_>,
+        exchange: ExchangeId,
+        writer: AttemptId,
+    ) -> Option<WorkerId> {
+        let outputs = &self.ledger.exchanges().get(&exchange)?.outputs;
+        let holder = outputs.iter().find(|it| it.attempt == writer)?.holder;
+        let silent = cx.workers.get(holder).filter(|it| it.liveness == Liveness::Silent)?;
+        (!self.stalls.excuses(writer, silent.heard_at)).then_some(holder)
     }
 
     pub(super) fn count_failure(
