@@ -44,6 +44,12 @@ def test_a_login_moves_until_its_password_changes(guarded):
                 bob.execute("SELECT 1")
 
 
+def test_a_cancel_over_tls_is_no_error(guarded):
+    with connect(guarded.addresses["gateway"], **AS_ADMIN, sslmode="require") as admin:
+        admin.cancel_safe()
+        assert column(admin, "SELECT 1") == [1]
+
+
 def test_a_login_is_bound_only_to_the_coordinators_own_certificate(guarded, keys, tmp_path):
     own = tmp_path / "own"
     assert pivotwell("certificates", "--dir", own, "--host", "127.0.0.1").returncode == 0
