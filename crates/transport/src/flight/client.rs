@@ -162,7 +162,8 @@ impl Client {
         }
         let _runtime = self.sockets.enter();
         let channel = socket::connect(holder).map_err(|it| it.message)?;
-        let connection = Connection { channel, arrivals: Arc::default(), made_at: Instant::now() };
+        let (arrivals, first_silence) = Default::default();
+        let connection = Connection { channel, arrivals, first_silence, made_at: Instant::now() };
         connections.insert(holder.to_owned(), (connection.clone(), Instant::now()));
         Ok(connection)
     }
@@ -357,7 +358,14 @@ impl Watch {
             if *is_ancestor && (silence >= 2 * DOUBT_AFTER || waited >= socket::patience()) {
                 return Err(Trouble::Silent(since));
             }
-            if silence == DOUBT_AFTER && detour_after.is_some() && client.knows_others() {
+            // A short task is outrun, and its call given up, before it has waited for `DOUBT_AFTER`.
+            let goes_on = silence == INTERVAL
+                && connection.note_silence(before) >= DOUBT_AFTER
+                && !client.is_doubted(peer);
+            if (silence == DOUBT_AFTER || goes_on)
+                && detour_after.is_some()
+                && client.knows_others()
+            {
                 client.doubt(peer);
             }
             if detour_after.is_some_and(|after| silence >= after)
@@ -402,7 +410,18 @@ impl Trouble {
 struct Connection {
     channel: Channel,
     arrivals: Arc<AtomicU64>,
+    /// The count of arrivals at which a call last met silence, and when the first one did so.
+    first_silence: Arc<Mutex<Option<(u64, Instant)>>>,
     made_at: Instant,
+}
+
+impl Connection {
+    /// Returns how long ago a call first met silence with nothing having arrived since.
+    fn note_silence(&self, arrivals: u64) -> Duration {
+        let mut first = self.first_silence.lock();
+        first.take_if(|(then, _)| *then != arrivals);
+        first.get_or_insert((arrivals, Instant::now())).1.elapsed()
+    }
 }
 
 impl Service<http::Request<Body>> for Connection {

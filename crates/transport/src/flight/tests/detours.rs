@@ -64,6 +64,17 @@ async fn a_silent_link_costs_a_detour_until_it_heals() {
 }
 
 #[tokio::test]
+async fn a_silent_link_is_found_though_every_read_is_given_up_early() {
+    let (pair, _third) = Pair::with_detour(1000, LARGE).await;
+    pair.link.send_replace(Link::Paused);
+    let outrun = async {
+        while tokio::time::timeout(Duration::from_millis(120), pair.read()).await.is_err() {}
+    };
+    tokio::time::timeout(Duration::from_secs(60), outrun).await.unwrap();
+    pair.await_health(LinkHealth::Detoured).await;
+}
+
+#[tokio::test]
 async fn a_read_outlasts_the_silence_of_a_holder_that_is_awaited() {
     let pair = Pair::new(1000).await;
     pair.link.send_replace(Link::Paused);
