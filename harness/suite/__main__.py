@@ -90,9 +90,10 @@ class WholeRun:
         elif code == 0 and not self._has_program:
             self._steps.fail("program", f"The build did not yield {self._program}.")
         elif code == 0 and self._runs_tests:
-            threads = {"RUST_TEST_THREADS": str(max(2, PROCESSES // 4))}
+            # One test catches thousands of panics, and takes minutes if each prints its stack.
+            settings = {"RUST_BACKTRACE": "0", "RUST_TEST_THREADS": str(max(2, PROCESSES // 4))}
             test = ["cargo", "test", *_RELEASE, "--no-fail-fast"]
-            run("Rust tests", test, sources, target | threads, _is_news)
+            run("Rust tests", test, sources, target | settings, _is_news)
 
     def _hear_cargo(self, line: str) -> bool:
         """Takes the program out of the cache, where another checkout may soon replace it."""
