@@ -1,7 +1,9 @@
-"""A pytest plugin that makes one failure enough to find its cause."""
+"""A pytest plugin that makes one failure enough to find its cause, and keeps little else."""
 
 import os
+import shutil
 from collections.abc import Generator
+from pathlib import Path
 
 import pytest
 
@@ -18,6 +20,29 @@ def pytest_configure() -> None:
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup() -> None:
     Cluster.last_reports.clear()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_fixture_setup(
+    fixturedef: pytest.FixtureDef[object], request: pytest.FixtureRequest
+) -> Generator[None, object, object]:
+    """The folders of a module's fixture go after it has ended, unless a test failed meanwhile."""
+    if fixturedef.scope != "module" or "tmp_path_factory" not in fixturedef.argnames:
+        return (yield)
+    base = request.getfixturevalue("tmp_path_factory").getbasetemp()
+    before, failures = set(base.iterdir()), request.session.testsfailed
+    made: set[Path] = set()
+
+    def remove() -> None:
+        if request.session.testsfailed == failures:
+            for folder in made:
+                shutil.rmtree(folder, ignore_errors=True)
+
+    # Finalizers run last to first.
+    request.addfinalizer(remove)
+    value = yield
+    made.update(set(base.iterdir()) - before)
+    return value
 
 
 # Outermost, so that it is known by then whether the failure was expected.

@@ -132,6 +132,24 @@ def test_it(tmp_path, outcome):
     assert {path.name for path in tmp_path.rglob("*.mark")} == {"failed.mark"}
 
 
+@pytest.mark.parametrize("passes", [True, False])
+def test_n52_so_does_only_the_fixture_of_a_module_that_has_failed(tmp_path, passes):
+    tests = f"""import pytest
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("shared")
+    yield
+    (folder / "ended.mark").touch()
+def test_it(shared):
+    assert {passes}
+def test_beside(shared):
+    pass
+"""
+    options = ["-o", "tmp_path_retention_policy=all"]
+    assert "error" not in printed_by_pytest(tmp_path, tests, *options).splitlines()[-1]
+    assert len(list(tmp_path.rglob("*.mark"))) == (not passes)
+
+
 def test_n52_a_run_does_not_begin_without_room(tmp_path):
     (tmp_path / "df").write_text("#!/bin/sh\necho 1000\n")
     (tmp_path / "df").chmod(0o755)
