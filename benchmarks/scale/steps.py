@@ -240,7 +240,7 @@ def thrash(trial: Trial) -> None:
     sql = f"""
         SELECT s.service, count(*), sum(i.amount)
         FROM shipments s JOIN invoices i ON i.invoice_id = s.shipment_id
-        WHERE i.invoice_id % {trial.scale * 6:.0f} = 7 AND s.priority = 1 GROUP BY s.service
+        WHERE i.invoice_id % {max(8, trial.scale * 6):.0f} = 7 AND s.priority = 1 GROUP BY s.service
     """
     trial.tell_the_truth("shipments", "invoices")
     expected, settings = trial.expect("thrash", sql), {"join_order": "written", **_BLIND}
