@@ -202,6 +202,15 @@ def test_sto17_nor_does_a_repetition_of_the_same_text(shared, before, after):
         CURSOR,
         f"{CURSOR}; FETCH 1 c; CLOSE c",
         f"DECLARE c CURSOR FOR {COUNT}",
+        "INSERT INTO t VALUES (0)",
+        "INSERT INTO t SELECT n - 4 FROM t",
+        "UPDATE t SET n = 0 WHERE n = 1",
+        "DELETE FROM t WHERE n = 1",
+        "ALTER TABLE t ADD COLUMN m int",
+        "ALTER TABLE t RENAME TO renamed; ALTER TABLE renamed RENAME TO t",
+        "INSERT INTO archive SELECT * FROM t WHERE n = 1",
+        "CREATE OR REPLACE TABLE archive AS SELECT * FROM t LIMIT 0",
+        "SAVEPOINT s; INSERT INTO archive SELECT * FROM t; ROLLBACK TO s",
     ],
 )
 def test_a_read_of_some_rows_does_not_stand_in_for_a_sum(shared, after):
@@ -241,6 +250,50 @@ def test_a_table_that_was_read_under_another_name_keeps_its_missed_rows(shared):
         with pytest.raises(psycopg.errors.SerializationFailure):
             own.execute("DROP TABLE second_name; COMMIT")
         assert other.execute("SELECT count(*) FROM second_name").fetchone() == (2,)
+
+
+@pytest.mark.parametrize("write", ["DELETE FROM t", "INSERT INTO archive SELECT * FROM t"])
+def test_returned_rows_count_as_read_after_a_rollback_to_a_savepoint(shared, write):
+    before = f"SAVEPOINT s; {write} RETURNING n; ROLLBACK TO s"
+    assert end_around_a_change(shared, before, INSERT, DROP) == "40001"
+
+
+READS = ["SELECT * FROM t", "INSERT INTO archive SELECT * FROM t"]
+
+
+@pytest.mark.parametrize("read", READS)
+@pytest.mark.parametrize(
+    "change",
+    [
+        "TRUNCATE t",
+        "CREATE OR REPLACE TABLE t (n int)",
+        "DROP TABLE IF EXISTS rotated; ALTER TABLE t RENAME TO rotated; CREATE TABLE t (n int)",
+    ],
+    ids=["emptied", "replaced", "rotated"],
+)
+def test_a_rename_does_not_hide_that_another_table_has_the_name(shared, read, change):
+    after = "ALTER TABLE t RENAME TO renamed; DROP TABLE renamed"
+    assert end_around_a_change(shared, read, f"{change}; {INSERT}", after) == "40001"
+
+
+@pytest.mark.parametrize("read", READS)
+def test_a_table_that_another_has_altered_and_renamed_keeps_its_missed_rows(shared, read):
+    cluster, _ = shared
+    with cluster.connect() as own, cluster.connect() as other:
+        other.execute("CREATE OR REPLACE TABLE t AS SELECT 1 AS n; DROP TABLE IF EXISTS altered")
+        other.execute("CREATE OR REPLACE TABLE archive (n int)")
+        own.execute(f"BEGIN; {read}")
+        other.execute(f"{INSERT}; ALTER TABLE t ADD m int; ALTER TABLE t RENAME TO altered")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            own.execute("DROP TABLE altered; COMMIT")
+        assert other.execute("SELECT count(*) FROM altered").fetchone() == (2,)
+
+
+def test_tables_that_a_write_has_read_can_change_names_and_be_dropped(shared):
+    before = "CREATE TABLE staged AS SELECT * FROM t; INSERT INTO archive SELECT * FROM staged"
+    after = f"""{DROP}; ALTER TABLE archive RENAME TO t; CREATE TABLE archive AS SELECT * FROM t;
+        DROP TABLE staged, t"""
+    assert end_around_a_change(shared, before, "SELECT 1", after) is None
 
 
 def test_sto14_the_last_statement_of_a_pipeline_rests_on_its_queries(shared):

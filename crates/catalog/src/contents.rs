@@ -11,6 +11,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_snapshot::{FileEntry, RowsByFile, TableSnapshot, UNCOMMITTED, WrittenFile};
 
 use crate::tables::{replaced, undefined};
+use crate::uncommitted::WriteRead;
 use crate::{
     Actor, Directory, DirectoryChange, FullNames, Layout, Need, Principal, Privilege,
     QualifiedName, RelationKind, RoleId, Table, UserChange, View, Views,
@@ -198,6 +199,8 @@ pub(crate) enum Edit {
     },
     /// The same, of the view of this name, with what the name meant before the statement.
     ReadView(String, Meaning),
+    /// Shows a later drop that others have put another table in the place of one that was read.
+    WriteRead(WriteRead),
     /// What later edits rest on. With a `revision`, the table must also have gained no rows since.
     Expect {
         name: String,
@@ -275,6 +278,7 @@ impl Edit {
             Self::ActAs(_)
                 | Self::Read { .. }
                 | Self::ReadView(..)
+                | Self::WriteRead(_)
                 | Self::Expect { .. }
                 | Self::MostCopies { .. }
                 | Self::Require(_)
@@ -386,6 +390,7 @@ impl Contents {
             | Edit::DropNothing(_)
             | Edit::ActAs(_)
             | Edit::ReadView(..)
+            | Edit::WriteRead(_)
             | Edit::Read { .. }
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
@@ -506,6 +511,7 @@ impl Contents {
             | Edit::MostCopies { .. }
             | Edit::Read { .. }
             | Edit::ReadView(..)
+            | Edit::WriteRead(_)
             | Edit::KeysChecked { .. }
             | Edit::KeysKept(_) => {}
         }

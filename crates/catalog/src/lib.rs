@@ -77,7 +77,7 @@ pub use history::{
 pub use home::Doubt;
 pub use manifests::{
     AsOf, Change, Checked, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout,
-    LocatedRows, Manifest, ManifestStore, Manifests, Relisting, Rounding, SignOfLife,
+    LocatedRows, Manifest, ManifestStore, Manifests, Relisting, Rounding, SignOfLife, WriteSource,
     disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};

@@ -27,7 +27,7 @@ use pivotwell_protocol::{FileId, Result};
 use pivotwell_replication::{FileIndex, SmallFiles};
 use pivotwell_snapshot::FileTree;
 
-pub use self::changes::{AsOf, Change, Relisting};
+pub use self::changes::{AsOf, Change, Relisting, WriteSource};
 pub(crate) use self::changes::{
     has_more_copies, has_rows_since, mark_dropped, revise_in, save_written,
 };

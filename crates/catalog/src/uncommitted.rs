@@ -24,6 +24,7 @@ use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term, WriteId};
 use pivotwell_snapshot::{RowsByFile, WrittenFile};
 
 pub use self::keys::KeysInDoubt;
+pub(crate) use self::reads::WriteRead;
 pub use self::reads::{QueryReads, Reading, WholeRead};
 pub(crate) use self::saving::WaitingCommit;
 use crate::contents::{Contents, Edit, Meaning, Written, conflict_for, is_conflict};

@@ -82,6 +82,13 @@ impl Change {
     }
 }
 
+/// A table that a write may have read.
+pub struct WriteSource {
+    pub table: Arc<Table>,
+    /// No row of it can fail to count in what the write puts into another table.
+    pub is_copied: bool,
+}
+
 /// The catalog before a write was planned.
 #[derive(Default)]
 pub struct AsOf {
@@ -97,11 +104,11 @@ impl Catalog {
         change: Change,
         mut files: Vec<Arc<WrittenFile>>,
         grown: impl Fn(&Statistics) -> Statistics + Send + Sync + 'static,
-        (read, views, as_of): (Vec<Arc<Table>>, Vec<String>, AsOf),
+        (read, views, as_of): (Vec<WriteSource>, Vec<String>, AsOf),
     ) -> Result<()> {
         let revision = as_of.revision;
-        let mut edits =
-            Vec::from_iter(read.into_iter().map(|table| Edit::Read { table, revision }));
+        let mut edits = Vec::from_iter(read.iter().filter_map(|it| self.write_read(it, revision)));
+        edits.extend(read.into_iter().map(|it| Edit::Read { table: it.table, revision }));
         edits.extend(views.into_iter().map(|name| {
             let meaning = Meaning::of_view(&name, &as_of.directory);
             Edit::ReadView(name, meaning)

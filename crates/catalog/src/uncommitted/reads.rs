@@ -1,6 +1,6 @@
-//! What a transaction's queries have read, so that it drops no row that came afterwards.
+//! What a transaction's statements have read, so that it drops no row that came afterwards.
 //!
-//! A client or a file keeps those rows whatever is rolled back. So these notes are no edits, and
+//! A client or a file keeps a query's rows whatever is rolled back. So its notes are no edits, and
 //! outlast a rollback to a savepoint.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use super::{Scope, Uncommitted};
 use crate::contents::{Contents, Edit};
 use crate::manifests::has_rows_since;
-use crate::{Catalog, Table, Transaction};
+use crate::{Catalog, Table, Transaction, WriteSource};
 
 /// What a query does with the rows that it reads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reading {
     /// It tells of them in one short row, as a count does. A later [`WholeRead`] stands in for it, and so
-    /// does a write that reads the table.
+    /// does a write that copies the table.
     Summary,
     /// It may hand them out. Nothing stands in for it, since even the same text can show other rows.
     Rows,
@@ -62,38 +62,71 @@ impl WholeRead {
     }
 }
 
+/// A committed table that a write has read. As an edit, it is undone with the write.
+pub(crate) struct WriteRead {
+    table: i64,
+    /// As in [`TableReads`].
+    name: String,
+    revision: u64,
+    /// The write takes all of its rows into another table, and so stands in for a [`Reading::Summary`].
+    is_copied: bool,
+}
+
 impl Uncommitted {
-    /// Fails if the edits take away a table that has other rows than the queries saw.
+    /// Fails if the edits take away a table that has other rows than the statements saw.
     pub(super) fn check_query_reads(
         &self,
         db: &Transaction,
         before: &Contents,
         after: &Contents,
     ) -> Result<()> {
-        let reads = &self.query_reads.0;
-        if reads.is_empty() || self.edits.iter().all(|it| it.redefined_table().is_none()) {
+        if self.edits.iter().all(|it| it.redefined_table().is_none()) {
             return Ok(());
         }
-        let left = BTreeSet::from_iter(after.tables.values().map(|it| it.id));
+        let by_writes = Vec::from_iter(self.edits.iter().filter_map(|edit| match edit {
+            Edit::WriteRead(read) => Some(read),
+            _ => None,
+        }));
+        if self.query_reads.0.is_empty() && by_writes.is_empty() {
+            return Ok(());
+        }
+        let [present, left] =
+            [before, after].map(|it| BTreeSet::from_iter(it.tables.values().map(|it| it.id)));
         let gone = before.tables.values().filter(|it| !left.contains(&it.id));
         for Table { id, definition, .. } in gone.map(|it| &**it) {
-            // A write that reads the table has its own premise.
-            let is_read = |it: &Edit| matches!(it, Edit::Read { table, .. } if table.id == *id);
-            let is_read_by_write = self.edits.iter().any(is_read);
-            let mut has_other_rows = false;
-            for (table, read) in
-                reads.iter().filter(|it| it.0 == id || it.1.name == definition.name)
-            {
-                let summary = read.summary.filter(|_| !is_read_by_write);
-                if let Some(revision) = read.rows.into_iter().chain(summary).min() {
-                    has_other_rows |= table != id || has_rows_since(db, *id, revision)?;
+            let is_copied = by_writes.iter().any(|it| it.table == *id && it.is_copied);
+            let by_queries = self.query_reads.0.iter().filter_map(|(table, read)| {
+                let summary = read.summary.filter(|_| !is_copied);
+                Some((*table, &read.name, read.rows.into_iter().chain(summary).min()?))
+            });
+            // What a write has read of this very table is a premise of the drop.
+            let of_others = by_writes.iter().filter(|it| it.table != *id);
+            let reads = by_queries.chain(of_others.map(|it| (it.table, &it.name, it.revision)));
+            for (table, name, revision) in reads.filter(|_| definition.is_stored()) {
+                let has_lost_its_name = table != *id && *name == definition.name;
+                // One that another has altered has a new id, and may have any name by now.
+                let may_be_it = table == *id || !present.contains(&table);
+                if has_lost_its_name || may_be_it && has_rows_since(db, *id, revision)? {
+                    return Err(changed_since_read(&definition.name));
                 }
-            }
-            if has_other_rows && definition.is_stored() {
-                return Err(changed_since_read(&definition.name));
             }
         }
         Ok(())
+    }
+
+    /// What other transactions call the table. `None` if no later statement could drop rows of theirs with it.
+    fn shared_name(&self, Table { id, definition, .. }: &Table) -> Option<String> {
+        let written = self.shown.as_ref().and_then(|it| it.1.written.get(id));
+        let is_own = written.is_some_and(|it| it.layout.is_some());
+        if self.scope != Scope::Several || !definition.is_stored() || is_own {
+            return None;
+        }
+        // The transaction itself may have renamed it.
+        let known = self.shown.as_ref().and_then(|(committed, _)| {
+            let named = committed.tables.get(&definition.name).filter(|it| it.id == *id);
+            named.or_else(|| committed.tables.values().find(|it| it.id == *id))
+        });
+        Some(known.map_or(definition, |it| &it.definition).name.clone())
     }
 }
 
@@ -105,30 +138,23 @@ impl Catalog {
         reading: Reading,
         revision: u64,
     ) {
-        let uncommitted = self.1.as_ref().map(|it| it.lock());
-        let Some(mut uncommitted) = uncommitted.filter(|it| it.scope == Scope::Several) else {
-            return;
-        };
-        for Table { id, definition, .. } in tables.filter(|it| it.definition.is_stored()) {
-            let written = uncommitted.shown.as_ref().and_then(|it| it.1.written.get(id));
-            if written.is_some_and(|it| it.layout.is_some()) {
-                // The transaction has made it, so nobody else can add to it.
-                continue;
-            }
-            // The transaction itself may have renamed it.
-            let committed = uncommitted.shown.as_ref().map(|it| &it.0.tables);
-            let known = committed.and_then(|all| {
-                let named = all.get(&definition.name).filter(|it| it.id == *id);
-                named.or_else(|| all.values().find(|it| it.id == *id))
-            });
-            let name = known.map_or(definition, |it| &it.definition).name.clone();
+        let Some(mut uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return };
+        for table in tables {
+            let Some(name) = uncommitted.shared_name(table) else { continue };
             let unread = TableReads { name, rows: None, summary: None };
-            let reads = uncommitted.query_reads.0.entry(*id).or_insert(unread);
+            let reads = uncommitted.query_reads.0.entry(table.id).or_insert(unread);
             match reading {
                 Reading::Summary => reads.summary.get_or_insert(revision),
                 Reading::Rows => reads.rows.get_or_insert(revision),
             };
         }
+    }
+
+    /// The note that a write has read `source`, as of `revision` or later.
+    pub(crate) fn write_read(&self, source: &WriteSource, revision: u64) -> Option<Edit> {
+        let name = self.1.as_ref()?.lock().shared_name(&source.table)?;
+        let (table, is_copied) = (source.table.id, source.is_copied);
+        Some(Edit::WriteRead(WriteRead { table, name, revision, is_copied }))
     }
 
     /// For a query that has been [noted](Self::note_query), and reads all rows of these `tables`.

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Change, FullNames, Reading, Reads, WholeRead};
+use pivotwell_catalog::{Change, FullNames, Reading, Reads, WholeRead, WriteSource};
 use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
@@ -248,6 +248,11 @@ impl Planning {
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
             let returning = returning.map(|SentSchema(columns)| columns);
+            if let Some(rows) = rows.as_ref().filter(|_| returning.is_some()) {
+                // The client keeps these rows, even if the write is rolled back to a savepoint.
+                tables.note_query(&rows.query, Reading::Rows);
+            }
+            let read = sources_of(&change, rows.as_ref(), tables);
             Ok(Writing {
                 change,
                 layout,
@@ -256,7 +261,7 @@ impl Planning {
                 modifying,
                 returning,
                 computed: computed.map(|it| it.0),
-                read: tables.read(),
+                read,
                 views,
                 added_columns,
             })
@@ -349,6 +354,19 @@ impl Planning {
         conversation.tables.uploaded = self.inputs.statement.uploaded_files();
         Conversation { planning: Some(self), ..conversation }
     }
+}
+
+/// The tables that a write may read, to make `change` from `rows`.
+fn sources_of(change: &Change, rows: Option<&Lowered>, tables: &TableServer) -> Vec<WriteSource> {
+    let whole = rows.map(|it| it.query.tables_read_whole()).unwrap_or_default();
+    // Its own rows stay in it, and would go with it.
+    let target = (!matches!(change, Change::Create { .. })).then(|| &change.definition().name);
+    let sources = tables.read().into_iter().map(|table| {
+        let name = &table.definition.name;
+        let is_copied = target != Some(name) && whole.iter().any(|it| it.name == *name);
+        WriteSource { table, is_copied }
+    });
+    sources.collect()
 }
 
 impl Conversation {

@@ -11,7 +11,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use pivotwell_catalog::{AsOf, Change, Layout, Table, not_gathered};
+use pivotwell_catalog::{AsOf, Change, Layout, WriteSource, not_gathered};
 use pivotwell_executor::compile::changes::ChangeReport;
 use pivotwell_formats::write::written_files;
 use pivotwell_protocol::{Bytes, Error, Result, RowOrder, Rows, Settings, SqlState, Totals};
@@ -37,7 +37,7 @@ pub struct Writing {
     /// It is no error if another statement creates the table first.
     pub if_not_exists: bool,
     /// The tables that its query may read.
-    pub read: Vec<Arc<Table>>,
+    pub read: Vec<WriteSource>,
     /// The views that it reads.
     pub views: Vec<String>,
     /// The positions of those that a [`Change::Refill`] does not carry over.

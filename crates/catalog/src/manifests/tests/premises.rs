@@ -91,7 +91,8 @@ fn a_name_that_a_write_has_read_can_be_given_up_and_used_again() {
         create_view(&catalog, "v", &[]).unwrap();
         let own = catalog.begin(Scope::Several);
         let as_of = AsOf { revision: catalog.revision(), directory: catalog.directory().unwrap() };
-        let read = (vec![table.clone()], vec!["v".into()], as_of);
+        let source = crate::WriteSource { table: table.clone(), is_copied: false };
+        let read = (vec![source], vec!["v".into()], as_of);
         own.write(Change::Append(table.clone()), vec![], Clone::clone, read).unwrap();
         rename(&own, "t", "old").and(rename(&own, "v", "w")).unwrap();
         drop_table(&own, "old");
