@@ -39,9 +39,12 @@ def test_temporary_tables_end_with_a_session_that_has_come_back(tmp_path, end):
 
 
 def test_a_drain_under_a_busy_reader_keeps_rows_that_cannot_be_made_again(pair):
-    """The reader notices the drain while the coordinator is still freeing a large spool."""
+    """The reader notices the drain while the coordinator is still freeing a large spool.
+
+    The answer just fits the 256 MiB that a coordinator fetches for a client that does not read.
+    """
     noise = ", ".join(f"md5((n + {number} * random())::text)" for number in range(16))
-    sql = f"COPY (SELECT n, concat({noise}), repeat('x', 1000) FROM numbers) TO STDOUT"
+    sql = f"COPY (SELECT n, concat({noise}), repeat('x', 750) FROM numbers) TO STDOUT"
     spooled = (
         f"SELECT coordinator FROM system.queries WHERE sql LIKE 'COPY%' AND rows_streamed = {ROWS}"
     )
