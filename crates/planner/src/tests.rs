@@ -2,6 +2,7 @@
 
 mod at_size;
 mod file_sizes;
+mod hot_buckets;
 mod profiles;
 
 mod wide;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, Blocks, BucketRange, Bytes, ColumnId, ExchangeId, HotBucket, Layout,
+    ALL_BUCKETS, BUCKETS, Blocks, BucketRange, Bytes, ColumnId, ExchangeId, HotBucket, Layout,
     MAX_HEAVY_HITTERS, Output, Rows, Selection, Size, Sketch, SortBoundary, Span, WorkerId,
 };
 
@@ -14,6 +14,9 @@ use super::Scans;
 /// may be the only one. The chance that another draw then falls short is below one in 10¹².
 const AMPLE_FACTOR: u64 = 4;
 const AMPLE_MARGIN: u64 = 64;
+/// A bucket is hot if what was reported of it exceeds so many mean buckets of the whole exchange. In an
+/// output of a few rows each one stands out, and with enough such outputs every bucket is reported.
+const MEANS_OF_A_HOT_BUCKET: u64 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Exchange {
@@ -29,6 +32,8 @@ pub struct Exchange {
     /// For each sketched column, the sum of its outputs' own counts of values.
     pub values_apart: BTreeMap<ColumnId, f64>,
     /// Lower bounds: only the outputs in which a bucket stood out are counted.
+    reported_buckets: BTreeMap<u16, Size>,
+    /// Those of them that stand out in the whole exchange.
     pub hot_buckets: BTreeMap<u16, Size>,
     /// By their hashes, the rows of the keys that have much of a hot bucket. These are estimates.
     pub hot_keys: BTreeMap<u64, Rows>,
@@ -85,6 +90,7 @@ impl Exchange {
             sketches: Vec::new(),
             sketched: BTreeMap::new(),
             values_apart: BTreeMap::new(),
+            reported_buckets: BTreeMap::new(),
             hot_buckets: BTreeMap::new(),
             hot_keys: BTreeMap::new(),
             samples: Vec::new(),
@@ -113,9 +119,7 @@ impl Exchange {
             count_varies,
             hot_buckets: output.hot_buckets.clone(),
         });
-        for hot in &output.hot_buckets {
-            *self.hot_buckets.entry(hot.bucket).or_default() += hot.size;
-        }
+        self.add_reported(&output.hot_buckets);
         for &(hash, rows) in &output.hot_keys {
             *self.hot_keys.entry(hash).or_default() += rows;
         }
@@ -137,10 +141,22 @@ impl Exchange {
         (held.holder, held.size) = (holder, output.size);
         held.hot_buckets.clone_from(&output.hot_buckets);
         self.size = self.outputs.iter().map(|held| held.size).sum();
-        self.hot_buckets.clear();
-        for hot in self.outputs.iter().flat_map(|held| &held.hot_buckets) {
-            *self.hot_buckets.entry(hot.bucket).or_default() += hot.size;
+        let reported: Vec<_> =
+            self.outputs.iter().flat_map(|it| &it.hot_buckets).copied().collect();
+        (self.reported_buckets, self.hot_buckets) = Default::default();
+        self.add_reported(&reported);
+    }
+
+    /// The mean only grows, so no bucket can have become hot but these.
+    fn add_reported(&mut self, buckets: &[HotBucket]) {
+        for hot in buckets {
+            let reported = self.reported_buckets.entry(hot.bucket).or_default();
+            *reported += hot.size;
+            self.hot_buckets.insert(hot.bucket, *reported);
         }
+        let least = |all: u64| all.saturating_mul(MEANS_OF_A_HOT_BUCKET) / u64::from(BUCKETS);
+        let (rows, bytes) = (least(self.size.rows.0), least(self.size.bytes.0));
+        self.hot_buckets.retain(|_, size| size.rows.0 > rows || size.bytes.0 > bytes);
     }
 
     /// Whether it may be sealed at once. Rows that may not come back if they are lost count only as
