@@ -23,6 +23,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Where are row groups ruled out?](skipping.md) | In the planner, before a scan is cut. A lookup's processor time fell from 63 to 23 ms. |
 | [How can a join move nothing?](in-place-joins.md) | Each slice reads the parts of the other table that true bounds allow, and pivots if that is too much. |
 | [Why did late columns break the fifth promise?](regret-after-late-columns.md) | They were chosen once, from the catalog. Now counts choose again. |
+| [Which buckets are hot?](false-hot-buckets.md) | Those that stand out in the whole exchange. By single outputs, all 4,096 were. |
 | [How is skew split on a large cluster?](skew-by-key.md) | By key, and not by bucket. |
 
 ## Running a query
