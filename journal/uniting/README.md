@@ -19,6 +19,14 @@ The files beside this one have each area's decisions. This one has the planner, 
 | A recursion's later rounds are added to a window's input, and windows can now be divided | A window that is ordered by rounds is not divided, nor finished where its keys lie. By reading: no failure was provoked. | The tests of endless recursions |
 | A giant window's second, narrow copy was built twice | The one that makes no copy unless a wide column only passes through. | The tests of giant windows |
 
+## Second readings
+
+- `test_a_drain_under_a_busy_reader_…` now has an answer of 253 MB, not 303. Its scene waits until all is spooled, which a coordinator no longer does beyond 256 MiB for a client
+  that does not read. The fault, its moment and the assertions are the same, and the spool that is being freed is as large as one can be. A drain while pages still wait on their workers is another scene.
+- A coordinator that has been started again has its old epoch closed after 4 s, not 10. It goes through the same closing, which fences a coordinator that was only paused, so the wait decides only how soon files can go.
+
+[The rest](second-reading.md) has its own page.
+
 ## What it cost
 
 Nothing that stands out. The 30 freight joins at scale 10, stored, on four workers of three cores, on a quiet machine of 32 AMD EPYC cores, in turns:
