@@ -29,3 +29,24 @@ def test_two_transactions_cannot_both_take_the_last_room(boss, log_in, ann):
     ann(f"BEGIN; CREATE TABLE t AS {ROWS}")
     log_in(ann)(f"CREATE TABLE u AS {ROWS}")
     assert ann.refusal("COMMIT") == "53400"
+
+
+def test_sec19_a_limit_on_a_group_binds_its_members(boss, ann, ben):
+    ops, leads = f"ops_{ann}", f"leads_{ann}"
+    boss(f"""CREATE ROLE {ops}; CREATE ROLE {leads}; GRANT {ops} TO {leads};
+        ALTER ROLE {ops} SET pivotwell.max_stored = '100kB';
+        ALTER ROLE {leads} SET pivotwell.max_stored = '1GB';
+        ALTER ROLE {leads} SET pivotwell.max_cursors = 1""")
+    boss(f"GRANT {leads} TO {ann}, boss")
+    assert ann.refusal(f"CREATE TABLE t AS {ROWS}") == "53400"
+    cursors = "BEGIN; DECLARE a CURSOR FOR SELECT 1; DECLARE b CURSOR FOR SELECT 1"
+    assert ann.refusal(cursors) == "53400"
+    ann("ROLLBACK")
+    ben(f"CREATE TABLE t AS {ROWS}")
+    boss(f"{cursors}; COMMIT")
+    boss(f"ALTER USER {ann} SET pivotwell.max_stored = '1400kB'")
+    ann(f"CREATE TABLE t AS {ROWS}")
+    boss(f"ALTER USER {ann} RESET ALL")
+    assert ann.refusal("INSERT INTO t VALUES (1)") == "53400"
+    boss(f"REVOKE {leads} FROM {ann}")
+    ann(f"INSERT INTO t {ROWS}")

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pivotwell_catalog::{
-    Author, Catalog, PATIENCE, User, UserChange, UserOptions, Users, check_name_length,
+    Author, Catalog, Directory, PATIENCE, User, UserChange, UserOptions, Users, check_name_length,
 };
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
@@ -30,7 +30,7 @@ const FIRST_USER: &str = "admin";
 pub struct Logins {
     catalog: Catalog,
     throttle: Throttle,
-    latest: Mutex<Option<Arc<Users>>>,
+    latest: Mutex<Option<Arc<Directory>>>,
     /// Held while the users are read for those who have not logged in.
     last_read: Arc<tokio::sync::Mutex<Option<Read>>>,
 }
@@ -38,7 +38,7 @@ pub struct Logins {
 /// The outcome of reading the users. It serves everybody who asked before it was `current_at`.
 struct Read {
     current_at: Instant,
-    users: Result<Arc<Users>>,
+    directory: Result<Arc<Directory>>,
 }
 
 /// Someone who has been let in.
@@ -101,8 +101,8 @@ impl Logins {
         Self { catalog, throttle, latest, last_read }
     }
 
-    /// The users as of the last login, or the last statement of one who has an account.
-    pub fn latest(&self) -> Option<Arc<Users>> {
+    /// The users and their groups as of the last login, or the last statement of one who has an account.
+    pub fn latest(&self) -> Option<Arc<Directory>> {
         self.latest.lock().clone()
     }
 
@@ -211,7 +211,7 @@ impl Logins {
 
     /// A token that lasts longer than this one, if this one is still good.
     pub fn renew(&self, token: &str) -> Option<String> {
-        let (users, now) = (self.latest()?, chrono::Utc::now());
+        let (users, now) = (self.latest()?.users.clone(), chrono::Utc::now());
         let identity = token::redeem(&users, token, now)?;
         Some(token::issue(&identity.name, token_key_of(&identity, &users).as_deref(), now))
     }
@@ -235,7 +235,7 @@ impl Logins {
 
     /// For someone who has just been let in.
     pub fn admission(&self, identity: &Identity) -> Admission {
-        let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
+        let token_key = self.latest().and_then(|it| token_key_of(identity, &it.users));
         let secret = match (token_key, identity.account) {
             (Some(key), _) => key,
             // Whoever has no account is an administrator, and gains nothing by forging a state.
@@ -287,27 +287,27 @@ impl Logins {
         let mut last = self.last_read.clone().lock_owned().await;
         if let Some(read) = last.as_ref().filter(|read| read.current_at > asked_at) {
             // Whoever made that read may not have noted it yet, and an admission needs it.
-            return read
-                .users
-                .clone()
-                .inspect(|it| _ = self.latest.lock().get_or_insert(it.clone()));
+            let directory = read.directory.clone()?;
+            self.latest.lock().get_or_insert(directory.clone());
+            return Ok(directory.users.clone());
         }
         let reading = blocking(move || {
             let began = Instant::now();
-            let users = catalog.refresh().and_then(|()| catalog.users());
+            let directory = catalog.refresh().and_then(|()| catalog.directory());
             // Whoever has waited as long as a statement would for a catalog that is away waits no more.
-            let overdue = Instant::now().checked_sub(PATIENCE).filter(|_| users.is_err());
+            let overdue = Instant::now().checked_sub(PATIENCE).filter(|_| directory.is_err());
             let current_at = overdue.map_or(began, |overdue| overdue.max(began));
-            last.insert(Read { current_at, users }).users.clone()
+            last.insert(Read { current_at, directory }).directory.clone()
         });
-        let users = reading.await?;
-        Ok(self.latest.lock().insert(users).clone())
+        let directory = reading.await?;
+        Ok(self.latest.lock().insert(directory).users.clone())
     }
 
     async fn users(&self) -> Result<Arc<Users>> {
         let catalog = self.catalog.clone();
-        let users = blocking(move || catalog.refresh().and_then(|()| catalog.users())).await?;
-        Ok(self.latest.lock().insert(users).clone())
+        let directory =
+            blocking(move || catalog.refresh().and_then(|()| catalog.directory())).await?;
+        Ok(self.latest.lock().insert(directory).users.clone())
     }
 }
 

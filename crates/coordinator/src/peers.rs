@@ -344,8 +344,8 @@ impl Rounds {
         roll.queries.retain(|query| !parked.contains(&query.term.query));
         self.share_limits(&roll)?;
         let users = || self.catalog.refresh().and_then(|()| self.catalog.users());
-        let users = self.engine.sessions.end_those_of_dropped(users)?;
-        self.engine.quotas.catch_up(&users);
+        self.engine.sessions.end_those_of_dropped(users)?;
+        self.engine.quotas.catch_up(&*self.catalog.directory()?);
         if !self.has_forgotten_the_dead && began > self.witness_since + ABANDONED_AFTER {
             self.catalog.forget_the_dead(&roll.coordinators)?;
             self.has_forgotten_the_dead = true;

@@ -196,7 +196,7 @@ impl Session {
         identity: Identity,
         settings: Vec<(String, String)>,
     ) -> Result<Self> {
-        engine.logins.latest().inspect(|users| engine.quotas.catch_up(users));
+        engine.logins.latest().inspect(|it| engine.quotas.catch_up(it));
         let account = engine.quotas.account(&identity.name);
         let _connection =
             account.charge_connection(&identity.name, &engine.quotas.limits(&identity.name))?;
@@ -463,7 +463,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.engine.logins.confirm(&self.identity, &mut self.admission).await?;
         self.identity = self.authorize(statement).await?;
-        self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));
+        self.engine.logins.latest().inspect(|it| self.engine.quotas.catch_up(it));
         self.enter(statement).await?;
         if !statement.command.is_for_everyone() {
             self.tables().catalog().act_as(self.actor());

@@ -25,6 +25,23 @@ pub struct UserLimits {
     pub stored: Bytes,
 }
 
+impl UserLimits {
+    /// The lower of each.
+    pub fn lowest(self, other: Self) -> Self {
+        Self {
+            connections: self.connections.min(other.connections),
+            running: self.running.min(other.running),
+            cursors: self.cursors.min(other.cursors),
+            prepared: self.prepared.min(other.prepared),
+            prepared_bytes: self.prepared_bytes.min(other.prepared_bytes),
+            spool: self.spool.min(other.spool),
+            scratch_percent: self.scratch_percent.min(other.scratch_percent),
+            statement_time: self.statement_time.min(other.statement_time),
+            stored: self.stored.min(other.stored),
+        }
+    }
+}
+
 impl Default for UserLimits {
     fn default() -> Self {
         Self {

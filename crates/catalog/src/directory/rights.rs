@@ -142,7 +142,7 @@ impl Directory {
     }
 
     /// `role` itself, and then its groups at any depth.
-    pub(super) fn groups_of(&self, role: RoleId) -> Vec<RoleId> {
+    pub fn groups_of(&self, role: RoleId) -> Vec<RoleId> {
         reachable(vec![role], |member| {
             let groups =
                 self.roles.iter().filter(|(_, it)| it.members.to(&[member]).next().is_some());

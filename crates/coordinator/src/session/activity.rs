@@ -140,11 +140,8 @@ impl Sessions {
         all.values().filter_map(Weak::upgrade).collect()
     }
 
-    /// Ends the sessions and the open answers of those who are not among the `users`, which it returns.
-    pub fn end_those_of_dropped(
-        &self,
-        users: impl FnOnce() -> Result<Arc<Users>>,
-    ) -> Result<Arc<Users>> {
+    /// Ends the sessions and the open answers of those who are not among the `users`.
+    pub fn end_those_of_dropped(&self, users: impl FnOnce() -> Result<Arc<Users>>) -> Result<()> {
         // Before the users, so that none of their users can be newer than those.
         let sessions = self.all();
         let mut answers = Vec::new();
@@ -158,7 +155,7 @@ impl Sessions {
         for (user, statement) in answers {
             users.current(&user).err().into_iter().for_each(|reason| statement.close(reason));
         }
-        Ok(users)
+        Ok(())
     }
 
     pub fn rows(&self) -> Vec<SessionRow> {

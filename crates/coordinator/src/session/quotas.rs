@@ -1,6 +1,7 @@
 //! The limits of each user, and what each holds in the coordinators' memory.
 //!
 //! An administrator sets them with `ALTER USER name SET`, or for everybody with `ALTER USER ALL SET`.
+//! One that is set on a group binds each of its members.
 //! A request that would pass one fails, so only the user who has too much is ever refused. What a
 //! user holds at other coordinators counts as of their last news.
 
@@ -9,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use pivotwell_catalog::Users;
+use pivotwell_catalog::{Directory, RoleId};
 use pivotwell_protocol::{Bytes, Error, Result, SqlState, UserLimits};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -142,8 +143,9 @@ impl Quotas {
             && (1..=elsewhere).contains(&self.limits(user).connections.saturating_sub(here()))
     }
 
-    /// Takes up the settings in `users`, unless it has later ones.
-    pub fn catch_up(&self, users: &Users) {
+    /// Takes up the settings in the `directory`, unless it has later ones.
+    pub fn catch_up(&self, directory: &Directory) {
+        let users = &directory.users;
         if self.settings.read().version >= users.version {
             return;
         }
@@ -159,6 +161,7 @@ impl Quotas {
                 None => profile.variables.push((name.into(), value.into())),
             }
         }
+        inherit_limits(directory, &for_all, &mut by_user);
         let mut settings = self.settings.write();
         if settings.version < users.version {
             let limits = by_user.iter().map(|(user, it)| (user.clone(), it.limits));
@@ -188,6 +191,37 @@ impl Quotas {
             accounts.insert(user.into(), Arc::downgrade(&account));
             account
         })
+    }
+}
+
+/// Gives each member the lowest value that its groups have of each limit, unless it has its own.
+///
+/// Administrators inherit none, since whoever may add members to a group could otherwise hold them back.
+fn inherit_limits(
+    directory: &Directory,
+    for_all: &Profile,
+    by_user: &mut HashMap<String, Profile>,
+) {
+    let stated = directory.users.settings().into_iter();
+    let stated: HashMap<_, _> =
+        stated.filter_map(|(role, name, value)| Some(((role?, find(name)?.0), value))).collect();
+    if stated.is_empty() {
+        return;
+    }
+    for user in directory.users.all().filter(|it| !it.admin) {
+        let groups = directory.groups_of(RoleId(user.id));
+        for (name, _, set) in LIMITS.iter().filter(|it| !stated.contains_key(&(&user.name, it.0))) {
+            let before = by_user.get(&user.name).unwrap_or(for_all).limits;
+            let values =
+                groups.iter().filter_map(|it| stated.get(&(directory.role_name(*it), name)));
+            let each = values.filter_map(|value| {
+                let mut limits = before;
+                set(&mut limits, value).map(|()| limits)
+            });
+            if let Some(lowest) = each.reduce(UserLimits::lowest) {
+                by_user.entry(user.name.clone()).or_insert_with(|| for_all.clone()).limits = lowest;
+            }
+        }
     }
 }
 

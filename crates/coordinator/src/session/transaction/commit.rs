@@ -191,7 +191,7 @@ impl Session {
             // The next round takes up new limits if this cannot.
             let engine = self.engine.clone();
             let catching_up =
-                async move { engine.catalog().users().map(|it| engine.quotas.catch_up(&it)) };
+                async move { engine.catalog().directory().map(|it| engine.quotas.catch_up(&it)) };
             let _ = self.engine.threads.finish(catching_up).await;
         }
         Ok(())
