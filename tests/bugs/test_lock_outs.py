@@ -4,9 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from pyarrow import flight
 
-from harness import disks
+from harness import disks, web
 from harness.cluster import Cluster, wait_until
+from harness.flight import query
 from tests.bugs.test_security import started
 from tests.bugs.test_storage import small_cluster
 from tests.gateway.conftest import connect
@@ -86,6 +88,36 @@ def test_nologin_ends_the_open_sessions_even_if_login_follows_at_once(cluster):
     assert state_of(writer, "COMMIT") in ["28000", "no connection"]
     log_in(cluster, "ada").execute("INSERT INTO notes VALUES (3)")
     assert sorted(root.execute("SELECT n FROM notes")) == [(1,), (3,)]
+
+
+@pytest.mark.parametrize(
+    "lock_out, readmission", [("NOLOGIN", "LOGIN"), ("PASSWORD NULL", "PASSWORD 'ada'")]
+)
+def test_a_lock_out_ends_the_connections_of_every_protocol(tmp_path, lock_out, readmission):
+    with Cluster(tmp_path, workers=1, gateways=1) as cluster, cluster.connect() as root:
+        root.execute("CREATE USER root SUPERUSER PASSWORD 'root'; CREATE USER ada PASSWORD 'ada'")
+        relayed = connect(cluster.addresses["gateway"], user="ada", password="ada")
+        direct, http = log_in(cluster, "ada"), cluster.addresses["http"]
+        cookie = web.log_in(http, "ada", "ada")
+        client = flight.connect(f"grpc://{cluster.addresses['flight']}")
+        options = flight.FlightCallOptions(headers=[client.authenticate_basic_token("ada", "ada")])
+        answer = client.get_flight_info(
+            query("SELECT * FROM generate_series(1, 1e8::int)"), options
+        )
+        assert [state_of(it, "SELECT 1") for it in [direct, relayed]] == [None, None]
+        assert web.ask(http, "/api/queries", Cookie=cookie).status == 200
+        ended = "SELECT 1 FROM system.queries WHERE sql LIKE '%1e8%' AND error ~ 'locked out'"
+        for change in lock_out, readmission:
+            root.execute(f"ALTER USER ada {change}")
+            for connection in direct, relayed:
+                assert state_of(connection, "SELECT 1") in ["28000", "no connection"]
+            with pytest.raises(flight.FlightUnauthenticatedError):
+                client.get_flight_info(query("SELECT 1"), options)
+            # An answer that has begun is ended by the coordinator's next round.
+            wait_until(lambda: root.execute(ended).fetchall(), "her answer to end")
+            with pytest.raises(flight.FlightUnauthenticatedError):
+                client.do_get(answer.endpoints[0].ticket, options).read_chunk()
+            assert web.ask(http, "/api/queries", Cookie=cookie).status == 401
 
 
 @pytest.mark.parametrize(
