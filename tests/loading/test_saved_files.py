@@ -108,3 +108,42 @@ def test_the_date_style_holds_for_all_that_a_session_writes(ours, referee):
         return [rows, shown, connection.execute("SELECT * FROM after").fetchall()]
 
     assert answers(ours) == answers(referee)
+
+
+def test_lak35_an_external_table_keeps_the_date_style_that_it_was_made_with(ours, saved):
+    path = saved(b"01/02/2026,01/02/2026 10:00:00.1236,01.02.26 10:00:00.000000001,{01/02/2026}\n")
+    columns = "d date, t timestamptz(3), n timestamp(9), a date[]"
+    for style in "DMY", "MDY":
+        ours.execute(f"""SET DateStyle = {style}; CREATE EXTERNAL TABLE {style} ({columns})
+            STORED AS CSV LOCATION '{path}' OPTIONS ('header' 'false')""")
+    for style in "DMY", "MDY":
+        ours.execute(f"SET DateStyle = {style}")
+        for table, day in [("dmy", "2026-02-01"), ("mdy", "2026-01-02")]:
+            rows = ours.execute(f"""SELECT d::text, t::text, n > timestamp '{day} 10:00',
+                a::text FROM {table} WHERE d = '{day}'""")
+            assert rows.fetchall() == [(day, f"{day} 10:00:00.124+00", True, f"{{{day}}}")]
+
+
+def test_lak35_a_date_in_a_folders_name_has_the_tables_style(ours, folder):
+    (day := folder / uuid.uuid4().hex / "d=01-02-2026").mkdir(parents=True)
+    (day / "a.csv").write_text("id\n1\n")
+    ours.execute(f"""SET DateStyle = DMY;
+        CREATE EXTERNAL TABLE e (id int, d date) STORED AS CSV LOCATION '{day.parent}/'""")
+    assert ours.execute("SELECT id FROM e WHERE d = '2026-02-01'").fetchall() == [(1,)]
+
+
+def test_lak35_a_first_row_whose_day_comes_first_is_no_header(ours, saved):
+    path = saved(b"25/01/2026\n26/01/2026\n")
+    ours.execute("SET DateStyle = DMY")
+    with pytest.raises(psycopg.DataError, match="may be a row"):
+        ours.execute(f"CREATE EXTERNAL TABLE e (d date) STORED AS CSV LOCATION '{path}'")
+
+
+@pytest.mark.parametrize("style", ["DMY", "MDY"])
+@pytest.mark.parametrize("code", ["22.04.01", "MAR-01", "1-2-3", "10-MAR", "2026.04.01", "J2451"])
+def test_a_code_is_not_taken_for_a_date(ours, folder, style, code):
+    (named := folder / uuid.uuid4().hex / f"release={code}").mkdir(parents=True)
+    (named / "a.csv").write_text(f"id,code\n1,{code}\n2,{code}\n")
+    ours.execute(f"""SET DateStyle = {style};
+        CREATE EXTERNAL TABLE e STORED AS CSV LOCATION '{named.parent}/'""")
+    assert ours.execute("SELECT code, release FROM e").fetchall() == [(code, code)] * 2

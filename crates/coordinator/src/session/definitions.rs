@@ -11,10 +11,10 @@ impl Session {
     pub(super) async fn create_external(&self, statement: &Statement) -> Result<&'static str> {
         self.interrupt.guard(self.request(statement, Vec::new()).rehearse()).await?;
         let (tables, statement, actor) = (self.tables().clone(), statement.clone(), self.actor());
-        let surveyor = tables.clone();
+        let (surveyor, day_first) = (tables.clone(), self.variables.time_zone().day_first);
         let surveying = self.off_thread(async move {
             surveyor.catalog().refresh()?;
-            surveyor.survey_external(statement.syntax()?, &actor).await
+            surveyor.survey_external(statement.syntax()?, &actor, day_first).await
         });
         let surveyed = surveying.await?;
         let creating = async move { tables.create_external(surveyed).await };

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, Date32Array, RecordBatch, StringViewArray, StringViewBuilder,
-    TimestampMicrosecondArray,
+    ArrayRef, AsArray, Date32Array, ListArray, RecordBatch, StringViewArray, StringViewBuilder,
+    TimestampMicrosecondArray, TimestampNanosecondArray,
 };
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion::common::DataFusionError;
@@ -181,7 +181,8 @@ impl Decoder {
     /// The rows since the last call.
     pub fn finish(&mut self, file: &File) -> Result<RecordBatch> {
         let lines = std::mem::take(&mut self.lines);
-        let load_zone = (!self.csv.quotes_whole_fields).then_some(&self.zone);
+        // An external table is in UTC, so `cast` reads it unless the day comes first.
+        let zone = (!self.csv.quotes_whole_fields || self.csv.day_first).then_some(&self.zone);
         let columns = self.texts.iter_mut().zip(self.columns.fields()).zip(&self.rules);
         let columns = columns.zip(&self.are_used).map(|(((texts, column), rules), &is_used)| {
             let texts = texts.finish();
@@ -197,7 +198,7 @@ impl Decoder {
                     "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
                 ));
             }
-            convert(texts, column, *rules, self.cast, load_zone, file, &lines)
+            convert(texts, column, *rules, self.cast, zone, file, &lines)
         });
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
@@ -387,22 +388,15 @@ fn convert(
     column: &Field,
     rules: Rules,
     cast: Cast,
-    load_zone: Option<&Zone>,
+    zone: Option<&Zone>,
     file: &File,
     lines: &[u64],
 ) -> Result<ArrayRef> {
-    let day_first = load_zone.is_some_and(|zone| zone.day_first);
     let read = |texts: StringViewArray| {
-        let values = load_zone.and_then(|zone| read_in_zone(&texts, column.data_type(), zone));
+        let zone = zone.filter(|_| has_dates(column.data_type()));
+        let values = zone.map(|zone| read_in_zone(&texts, column.data_type(), zone, cast));
         let texts: ArrayRef = Arc::new(texts);
-        let values = match values {
-            Some(values) => values.map_err(|error| DataFusionError::External(error.into()))?,
-            // `cast` reads the month first, and would refuse what the session's own cast takes.
-            None if rules.stays_text && day_first && has_dates(column.data_type()) => {
-                return Ok(texts);
-            }
-            None => cast(&texts, column.data_type())?,
-        };
+        let values = values.unwrap_or_else(|| cast(&texts, column.data_type()))?;
         Ok::<_, DataFusionError>(if rules.stays_text { texts } else { values })
     };
     let error_in = |(row, &line): (usize, &u64)| match read(texts.slice(row, 1)) {
@@ -413,9 +407,7 @@ fn convert(
             let error = unfit(texts.value(row), column, file, line);
             let own = causes(&cause).find_map(|it| it.downcast_ref::<Error>());
             let state = own
-                .filter(|_| {
-                    rules.stays_text || load_zone.is_some() && column.data_type().is_temporal()
-                })
+                .filter(|_| rules.stays_text || zone.is_some() && column.data_type().is_temporal())
                 .map_or(error.state, |it| it.state);
             Some(Error { state, ..error })
         }
@@ -425,34 +417,55 @@ fn convert(
         .map_err(|cause| lines.iter().enumerate().find_map(error_in).unwrap_or(cause))
 }
 
-/// The dates and timestamps of a load, which `cast` cannot read since it knows no session. `None` for other types.
-fn read_in_zone(texts: &StringViewArray, to: &DataType, zone: &Zone) -> Option<Result<ArrayRef>> {
+/// Reads a type that [has dates](has_dates). `cast` cannot, since it knows no zone and no date style.
+fn read_in_zone(
+    texts: &StringViewArray,
+    to: &DataType,
+    zone: &Zone,
+    cast: Cast,
+) -> Result<ArrayRef, DataFusionError> {
     fn read<T, A: FromIterator<Option<T>>>(
         texts: &StringViewArray,
         zone: &Zone,
         take: impl Fn(Written) -> Result<T>,
-    ) -> Result<A> {
+    ) -> Result<A, DataFusionError> {
         let one = |text| take(read_timestamp(text, "timestamp", zone.day_first)?);
-        texts.iter().map(|text| text.map(one).transpose()).collect()
+        let all: Result<A> = texts.iter().map(|text| text.map(one).transpose()).collect();
+        all.map_err(|error| DataFusionError::External(error.into()))
     }
-    Some(match to {
-        DataType::Date32 => {
-            read::<_, Date32Array>(texts, zone, |it| it.date()).map(|dates| Arc::new(dates) as _)
+    let micros = |it: &Written| match to {
+        DataType::Timestamp(_, Some(_)) => it.instant(zone),
+        _ => it.clock(),
+    };
+    match to {
+        DataType::List(item) => {
+            let texts: ArrayRef = Arc::new(texts.clone());
+            let lists = cast(&texts, &DataType::new_list(DataType::Utf8View, true))?;
+            let (_, offsets, items, nulls) = lists.as_list::<i32>().clone().into_parts();
+            let items = read_in_zone(items.as_string_view(), item.data_type(), zone, cast)?;
+            Ok(Arc::new(ListArray::try_new(item.clone(), offsets, items, nulls)?))
         }
-        DataType::Timestamp(TimeUnit::Microsecond, shown_in) => {
-            let micros =
-                |it: Written| if shown_in.is_some() { it.instant(zone) } else { it.clock() };
-            read::<_, TimestampMicrosecondArray>(texts, zone, micros)
-                .map(|times| Arc::new(times.with_timezone_opt(shown_in.clone())) as _)
+        DataType::Timestamp(TimeUnit::Nanosecond, shown_in) => {
+            let times: TimestampNanosecondArray = read(texts, zone, |it| {
+                let nanos = i128::from(micros(&it)?) * 1_000 + i128::from(it.nanoseconds);
+                let message = "timestamp out of range for nanoseconds";
+                nanos.try_into().map_err(|_| Error::new(SqlState::DATETIME_FIELD_OVERFLOW, message))
+            })?;
+            Ok(Arc::new(times.with_timezone_opt(shown_in.clone())))
         }
-        _ => return None,
-    })
+        DataType::Timestamp(unit, shown_in) => {
+            let times: TimestampMicrosecondArray = read(texts, zone, |it| micros(&it))?;
+            let times: ArrayRef = Arc::new(times.with_timezone_opt(shown_in.clone()));
+            if *unit == TimeUnit::Microsecond { Ok(times) } else { cast(&times, to) }
+        }
+        _ => Ok(Arc::new(read::<_, Date32Array>(texts, zone, |it| it.date())?)),
+    }
 }
 
 fn has_dates(data_type: &DataType) -> bool {
     match data_type {
         DataType::List(item) => has_dates(item.data_type()),
-        other => matches!(other, DataType::Date32 | DataType::Date64 | DataType::Timestamp(..)),
+        other => matches!(other, DataType::Date32 | DataType::Timestamp(..)),
     }
 }
 
@@ -470,7 +483,9 @@ fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {
             && read_timestamp(text, "", true).is_ok()
             && read_timestamp(text, "", false).is_err() =>
         {
-            error.with_hint("If the day comes first, run SET DateStyle = 'ISO, DMY' before a COPY.")
+            error.with_hint(
+                "If the day comes first, run SET DateStyle = 'ISO, DMY' before COPY or CREATE EXTERNAL TABLE.",
+            )
         }
         _ if column.data_type().is_numeric()
             && text.contains(',')

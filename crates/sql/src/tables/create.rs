@@ -44,10 +44,12 @@ pub struct Stated<'a> {
 
 impl Tables {
     /// It changes nothing, and so may be given up. `None` if the table exists, and may stay.
+    /// A table of CSV keeps `day_first`, so that every session reads the same dates in it.
     pub async fn survey_external(
         &self,
         statement: Statement,
         actor: &Actor,
+        day_first: bool,
     ) -> Result<Option<Surveyed>> {
         let planned = plan(&self.0.base, statement.clone()).await?;
         let (
@@ -62,7 +64,10 @@ impl Tables {
             .place(&directory.principal(actor)?, &written_name(&written.name)?, false)?
             .to_string();
         let location = supported_location(command)?;
-        let format = format_of(command, location)?;
+        let mut format = format_of(command, location)?;
+        if let Format::Csv(csv) = &mut format {
+            csv.day_first = day_first;
+        }
         if command.if_not_exists && self.0.catalog.table(&name).is_some() {
             return Ok(None);
         }

@@ -78,7 +78,7 @@ impl Site {
             },
             create => {
                 self.tables
-                    .create_external(self.tables.survey_external(create, &tester()).await?)
+                    .create_external(self.tables.survey_external(create, &tester(), false).await?)
                     .await
             }
         }

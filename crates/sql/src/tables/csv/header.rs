@@ -84,7 +84,9 @@ fn sign(survey: &Survey, at: usize, declared: &Schema, csv: &Csv) -> Option<Sign
         let data_type = column_type(declared.field(at).data_type());
         if is_typed(&data_type) {
             let text: ArrayRef = Arc::new(StringViewArray::from(vec![field]));
-            return by_fit(cast(&text, &data_type).is_ok());
+            // `cast` reads the month first.
+            let may_be_dates = csv.day_first && (is_figure(field) || is_structured(field));
+            return by_fit(may_be_dates || cast(&text, &data_type).is_ok());
         }
     }
     (is_figure(field) || is_structured(field) || survey.repeats_a_name).then_some(Sign::Value)
