@@ -19,3 +19,7 @@ A `timestamptz` parameter from this driver is now refused with 0A000 until the s
 Version 18.3 is told from other Java clients by a cookie, which only it returns.
 
 **Cost.** A program on a UTC JVM must add `timezone=UTC` to its URL, or its user needs `ALTER USER … SET timezone`. What the driver drops before it sends is in [k81](k81-jdbc-converts-values.md).
+
+**Why its first reproduction still fails.** It accepts the right row or a refusal, but catches only `SQLException`. The server refuses with 0A000, and version 19.0 lets that out of
+a prepared `executeQuery` as a `FlightRuntimeException`, so the program ends. No wrong row is given. Putting the refusal off until the answer is fetched might change the exception's
+class, and was not tried. The known issues name the class.
