@@ -6,6 +6,7 @@ from tests.fuzz import (
     bounds,
     conditions,
     exports,
+    loading,
     meetings,
     parameters,
     sessions,
@@ -99,3 +100,11 @@ def test_exports_read_back_the_same(tmp_path, share):
     """A sixth of the cases, with every shape among them."""
     trips = exports.run(tmp_path, lambda number, _: number % 13 == share)
     assert not trips.findings, "\n".join(trips.findings[:3])
+
+
+@pytest.mark.parametrize("first", [1, 31])
+def test_every_way_of_loading_gives_what_a_parameter_does(tmp_path, first):
+    rounds = loading.run(tmp_path, range(first, first + 30))
+    assert not rounds.findings, "\n".join(rounds.findings[:3])
+    for way in ["copy_text", "copy_csv", "copy_binary", "ingest"]:
+        assert rounds.outcomes[f"{way}: the same"] > 500, rounds.outcomes

@@ -2,6 +2,7 @@ import uuid
 
 import psycopg
 import pytest
+from adbc_driver_flightsql import dbapi
 
 from harness.cluster import Cluster
 from harness.postgres import Postgres
@@ -43,6 +44,19 @@ def ours(cluster):
 @pytest.fixture
 def referee(postgres):
     yield from in_own_schema(postgres.url)
+
+
+@pytest.fixture
+def flight(cluster, ours):
+    (schema,) = ours.execute("SELECT current_schema()").fetchone()
+    login = {"username": "ann", "password": "x"}
+    url = f"grpc://{cluster.addresses['flight']}"
+    with (
+        dbapi.connect(url, db_kwargs=login, autocommit=True) as connection,
+        connection.cursor() as cursor,
+    ):
+        cursor.executescript(f"SET search_path = {schema}; SET application_name = {schema}")
+        yield cursor
 
 
 def writes(connection, verb: str) -> int:

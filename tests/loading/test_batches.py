@@ -95,19 +95,6 @@ def test_pandas_and_asyncpg_write_in_bulk(cluster, ours):
     assert ours.execute(history).fetchone()[0] <= 4
 
 
-@pytest.fixture
-def flight(cluster, ours):
-    (schema,) = ours.execute("SELECT current_schema()").fetchone()
-    login = {"username": "ann", "password": "x"}
-    url = f"grpc://{cluster.addresses['flight']}"
-    with (
-        dbapi.connect(url, db_kwargs=login, autocommit=True) as connection,
-        connection.cursor() as cursor,
-    ):
-        cursor.executescript(f"SET search_path = {schema}; SET application_name = {schema}")
-        yield cursor
-
-
 def test_a_batch_over_flight_is_one_write(ours, flight):
     ours.execute("CREATE TABLE t (id int, s text)")
     flight.executemany("INSERT INTO t VALUES (?, ?)", [(it, "a") for it in range(100)])

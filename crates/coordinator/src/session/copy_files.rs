@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::folded;
 use pivotwell_formats::csv::has_single_bytes;
 use pivotwell_protocol::{Csv, Error, File, Format, Result, SqlState};
@@ -38,6 +39,8 @@ pub enum LoadSource {
     /// Some of what such a client has sent, for the table with this id. See [`super::upload`].
     Round {
         table: i64,
+        /// The types that the values had, if the client sent Arrow.
+        sent: Option<SentSchema>,
         /// Planning does not read them, so they stay with the coordinator.
         #[serde(skip)]
         files: Vec<File>,

@@ -15,6 +15,7 @@ use std::pin::pin;
 
 use arrow::datatypes::SchemaRef;
 use futures::{Stream, TryStreamExt};
+use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, TextPart};
 
 pub use self::cutter::{PART_BYTES, RecordCutter};
@@ -42,12 +43,21 @@ pub struct Upload {
     statement: Statement,
     load: Load,
     table: i64,
+    sent: Option<SentSchema>,
     /// Those that each row has.
     pub columns: SchemaRef,
     /// How the parts are spelled.
     pub csv: Csv,
     /// The client sends PostgreSQL's binary format, which must be turned into [`TextRows`].
     pub is_binary: bool,
+}
+
+impl Upload {
+    /// The parts are [`TextRows`] of Arrow's values, in these types. Each is converted from its own type to
+    /// its column's, as a parameter is.
+    pub fn sent_as(self, columns: SchemaRef) -> Self {
+        Self { sent: Some(SentSchema(columns)), ..self }
+    }
 }
 
 struct Round {
@@ -92,7 +102,7 @@ impl Session {
         let describing = self.request(statement, Vec::new()).describe_load();
         let (table, columns) = self.interrupt.guard(describing).await?;
         let (statement, load, csv) = (statement.clone(), Load::clone(load), csv.clone());
-        Ok(Upload { statement, load, table, columns, csv, is_binary })
+        Ok(Upload { statement, load, table, sent: None, columns, csv, is_binary })
     }
 
     /// Loads all `parts`, and returns the number of rows. `is_last` is as for [`Self::execute`].
@@ -133,7 +143,11 @@ impl Session {
 
     async fn write_round(&mut self, upload: &Upload, round: Round, is_last: bool) -> Result<u64> {
         let mut statement = upload.statement.clone();
-        let source = LoadSource::Round { table: upload.table, files: round.files };
+        let source = LoadSource::Round {
+            table: upload.table,
+            sent: upload.sent.clone(),
+            files: round.files,
+        };
         statement.command = Command::Load(Box::new(Load { source, ..upload.load.clone() }));
         match self.execute(&statement, Vec::new(), is_last).await? {
             Outcome::Done(done) => {

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use bytes::{Buf, Bytes};
-use encoding_rs::{DecoderResult, Encoding};
+use encoding_rs::{DecoderResult, Encoding, UTF_16BE, UTF_16LE};
 use flate2::write::MultiGzDecoder;
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
@@ -62,6 +62,12 @@ pub struct Unpacker {
 enum Charset {
     Utf8,
     Latin1,
+    /// UTF-16, until its first two bytes are there. A mark in them overrules the `named` byte order.
+    Unordered {
+        named: &'static Encoding,
+        start: Vec<u8>,
+    },
+    /// It looks for no byte order mark, whose bytes are letters in other encodings.
     Other(encoding_rs::Decoder),
 }
 
@@ -70,7 +76,10 @@ impl Unpacker {
         let charset = match Encoding::for_label(csv.encoding.as_bytes()) {
             None => Charset::Utf8,
             Some(_) if csv.encoding == LATIN_1 => Charset::Latin1,
-            Some(other) => Charset::Other(other.new_decoder()),
+            Some(named) if [UTF_16LE, UTF_16BE].contains(&named) => {
+                Charset::Unordered { named, start: Vec::new() }
+            }
+            Some(other) => Charset::Other(other.new_decoder_without_bom_handling()),
         };
         let gzip = (is_gzip(file) && file.size.0 > 0).then(|| MultiGzDecoder::new(Vec::new()));
         Self { unread: Bytes::new(), gzip, charset, has_ended: false }
@@ -106,6 +115,18 @@ impl Charset {
         let decoder = match self {
             Self::Utf8 => return text.extend_from_slice(bytes),
             Self::Latin1 => return text.extend(encoding_rs::mem::decode_latin1(bytes).bytes()),
+            Self::Unordered { named, start } => {
+                start.extend_from_slice(bytes);
+                let ordered = match start[..] {
+                    [] | [_] if !is_end => return,
+                    [0xff, 0xfe, ..] => UTF_16LE,
+                    [0xfe, 0xff, ..] => UTF_16BE,
+                    _ => named,
+                };
+                let start = std::mem::take(start);
+                *self = Self::Other(ordered.new_decoder_without_bom_handling());
+                return self.decode(&start, is_end, text);
+            }
             Self::Other(decoder) => decoder,
         };
         loop {

@@ -149,7 +149,7 @@ impl Call {
             for definition in &statements {
                 session.execute(definition, Vec::new(), false).await?;
             }
-            let upload = session.begin_upload(&copy).await?;
+            let upload = session.begin_upload(&copy).await?.sent_as(ingestion.columns);
             let rows = session.upload(&upload, ingestion.parts, true).await?;
             note_write_in_block(session).await;
             Ok(rows)

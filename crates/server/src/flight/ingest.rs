@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use futures::stream::{self, BoxStream};
@@ -25,6 +25,7 @@ const CONVERSION_BYTES: usize = 512 << 10;
 pub struct Ingestion {
     /// Its last statement is the `COPY`.
     pub sql: String,
+    pub columns: SchemaRef,
     pub parts: BoxStream<'static, Result<Part>>,
 }
 
@@ -36,12 +37,12 @@ impl Ingestion {
         (allowance, meter): (Arc<Allowance>, Meter),
     ) -> Result<Self> {
         let mut reader = BatchReader::default();
-        let sql = loop {
+        let (sql, columns) = loop {
             let message =
                 messages.try_next().await?.ok_or_else(|| malformed("it has no schema"))?;
             unless_panicking(|| reader.read(&message))?;
             if let Some(schema) = &reader.schema {
-                break statements(command, schema)?;
+                break (statements(command, schema)?, schema.clone());
             }
         };
         let slices = messages.map(move |message| {
@@ -61,7 +62,7 @@ impl Ingestion {
         });
         let converted = converting.try_buffered(CONVERSIONS_AT_ONCE);
         let parts = converted.map_ok(|parts| stream::iter(parts.into_iter().map(Ok))).try_flatten();
-        Ok(Self { sql, parts: parts.boxed() })
+        Ok(Self { sql, columns, parts: parts.boxed() })
     }
 }
 

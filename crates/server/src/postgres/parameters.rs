@@ -62,14 +62,15 @@ fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>, room: &Room) ->
     if array_element(postgres).is_some() {
         pivotwell_dialect::check_length(bytes.map_or(0, <[u8]>::len))?;
     }
-    let is_text =
-        [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::CHAR].contains(postgres);
-    if format == Format::Text || is_text {
+    if format == Format::Text || is_text(postgres) {
         bytes.map_or(Ok(()), check_text)?;
     }
     let value = match (bytes, format) {
         (None, _) => Some(Value::Null),
-        (Some(bytes), Format::Binary) => from_binary(postgres, bytes, room),
+        (Some(bytes), Format::Binary) => {
+            check_element_type(postgres, bytes)?;
+            from_binary(postgres, bytes, room)
+        }
         (Some(bytes), Format::Text) => {
             std::str::from_utf8(bytes).ok().and_then(|text| from_text(postgres, text, room))
         }
@@ -81,6 +82,27 @@ fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>, room: &Room) ->
         Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
     })?;
     Ok(Parameter { value, ..declared_parameter(postgres) })
+}
+
+fn is_text(postgres: &Type) -> bool {
+    [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::CHAR].contains(postgres)
+}
+
+/// A binary array names the type of its elements, whose bytes would mean another value in another type.
+///
+/// All types of text have the same bytes. As in PostgreSQL, an id that is not built in proves nothing.
+pub fn check_element_type(postgres: &Type, bytes: &[u8]) -> Result<()> {
+    let word = |at: usize| bytes.get(4 * at..)?.try_get_u32().ok();
+    let Some(wanted) = array_element(postgres) else { return Ok(()) };
+    let has_elements = word(0).is_some_and(|dimensions| dimensions > 0);
+    match word(2).and_then(Type::from_oid).filter(|_| has_elements) {
+        Some(sent) if sent != wanted && !(is_text(&sent) && is_text(&wanted)) => {
+            let message =
+                format!("binary data has array element type {sent} instead of expected {wanted}");
+            Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn from_text(postgres: &Type, text: &str, room: &Room) -> Option<Value> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
@@ -12,6 +12,7 @@ use pivotwell_dialect::{Json, is_plain_numeric, to_error};
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::TableSnapshot;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, SqlState};
+use pivotwell_runtime::numerics::plain_numeric;
 use serde::{Deserialize, Serialize};
 
 use super::csv::has_text;
@@ -33,12 +34,13 @@ pub struct ForcedColumns {
 impl RemoteTables {
     /// The plan of the rows for an `insertion`, as written. The files' columns are those that it fills: by name
     /// in Parquet, and in CSV by position unless the files' headers differ. With no `location`, they are
-    /// the files that the client has uploaded.
+    /// the files that the client has uploaded, which may be the text of values that were `sent` in other types.
     pub fn load(
         &self,
         insertion: &Insertion,
         forced: &ForcedColumns,
         location: Option<&str>,
+        sent: Option<&Schema>,
         mut format: Format,
         zone: &Zone,
     ) -> Result<(SessionState, LogicalPlan)> {
@@ -47,6 +49,9 @@ impl RemoteTables {
         if let Format::Csv(csv) = &mut format {
             (csv.time_zone, csv.day_first) = (zone.name().into(), zone.day_first);
             schema = with_rules(&schema, insertion, forced)?;
+            if let Some(sent) = sent {
+                schema = as_sent(&schema, sent);
+            }
         }
         let (name, is_uploaded) = (format!("the files for {}", table.name), location.is_none());
         let location = location.unwrap_or_default().into();
@@ -107,6 +112,63 @@ fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Resu
         Ok(rules.on(field))
     });
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
+}
+
+/// Reads each value in the type that it was `sent` in, so that the insertion converts it as it does a parameter.
+/// Its text would not do: the clock in that of an instant is not the session's, and a `real` has too few digits.
+fn as_sent(columns: &Schema, sent: &Schema) -> Arc<Schema> {
+    let fields = columns.fields().iter().zip(sent.fields()).map(|(column, sent)| {
+        match own_type(sent.data_type()).filter(|it| !is_read_alike(it, column.data_type())) {
+            Some(own) => {
+                let rules =
+                    Rules { is_required: Rules::of(column).is_required, ..Rules::default() };
+                Arc::new(rules.on(&Field::new(column.name(), own, true)))
+            }
+            None => column.clone(),
+        }
+    });
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// The type of ours that holds a client's values. `None` for a text, which takes the type of its column.
+fn own_type(sent: &DataType) -> Option<DataType> {
+    use DataType::*;
+    Some(match sent {
+        Dictionary(_, values) => return own_type(values),
+        List(item) | LargeList(item) | FixedSizeList(item, _) => {
+            Some(DataType::new_list(own_type(item.data_type())?, true)).filter(has_text)?
+        }
+        Boolean | Int16 | Int32 | Float64 => sent.clone(),
+        Float16 | Float32 => Float32,
+        _ if *sent == UInt64 || sent.is_decimal() => plain_numeric(),
+        _ if sent.is_integer() => Int64,
+        Date32 | Date64 => Date32,
+        Time32(_) | Time64(_) => Time64(TimeUnit::Microsecond),
+        Timestamp(unit, zone) => {
+            Timestamp(*unit.max(&TimeUnit::Microsecond), zone.as_ref().map(|_| "UTC".into()))
+        }
+        Interval(_) | Duration(_) => Interval(IntervalUnit::MonthDayNano),
+        _ if *sent == pivotwell_dialect::UUID => sent.clone(),
+        Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => BinaryView,
+        _ => return None,
+    })
+}
+
+/// Whether a value's text, read in the type of its `column`, is what a conversion gives. That is faster, and an
+/// error can name the row.
+fn is_read_alike(own: &DataType, column: &DataType) -> bool {
+    let is_decimal = |it: &DataType| it.is_decimal() || is_plain_numeric(it);
+    match (own, column) {
+        (DataType::List(own), DataType::List(item)) => {
+            is_read_alike(own.data_type(), item.data_type())
+        }
+        // Nanoseconds are rounded in a text, and cut off by a cast.
+        (DataType::Timestamp(TimeUnit::Microsecond, own), DataType::Timestamp(_, zone)) => {
+            own.is_some() == zone.is_some()
+        }
+        _ if own.is_integer() => column.is_integer() || is_decimal(column),
+        _ => own == column || is_decimal(own) && is_decimal(column),
+    }
 }
 
 /// What only a cast can check or read is left as the text that the files have.

@@ -92,9 +92,11 @@ impl Request {
         Load { table, columns, forced, source, format }: &Load,
     ) -> Result<SentWrite> {
         let insertion = self.host.tables.insertion_into(table, columns, &self.principal()?)?;
-        let location = match source {
-            LoadSource::Location(location) => Some(location.as_str()),
-            LoadSource::Round { table, .. } if *table == insertion.table.id => None,
+        let (location, sent) = match source {
+            LoadSource::Location(location) => (Some(location.as_str()), None),
+            LoadSource::Round { table, sent, .. } if *table == insertion.table.id => {
+                (None, sent.as_ref().map(|it| &*it.0))
+            }
             LoadSource::Round { .. } => return Err(conflict(&insertion.table.definition.name)),
             LoadSource::Client { .. } => {
                 return Err(Error::unsupported("COPY FROM STDIN through this client").with_hint(
@@ -104,7 +106,7 @@ impl Request {
         };
         let zone = self.viewer.variables.time_zone();
         let (mut state, files) =
-            self.host.tables.load(&insertion, forced, location, format.clone(), &zone)?;
+            self.host.tables.load(&insertion, forced, location, sent, format.clone(), &zone)?;
         pivotwell_dialect::set_time_zone(&mut state, zone);
         let rows = Some(self.lower_into(&insertion, state, files).await?.into());
         Ok(SentWrite { creates: None, layout: insertion.layout, rows, ..Default::default() })

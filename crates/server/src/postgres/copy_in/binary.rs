@@ -13,7 +13,7 @@ use pivotwell_formats::csv::LONGEST_RECORD_BYTES;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::postgres::copy::BINARY_HEADER;
-use crate::postgres::parameters::from_binary_field;
+use crate::postgres::parameters::{check_element_type, from_binary_field};
 
 /// So many threads convert the rows of one client.
 const CONVERSIONS_AT_ONCE: usize = 4;
@@ -50,7 +50,11 @@ impl BinaryRows {
             for (own, column) in types.iter().zip(1..) {
                 let value = match usize::try_from(bytes.get_i32()) {
                     Ok(length) => {
-                        bytes.split_off(..length).and_then(|it| from_binary_field(own, it))
+                        let field = bytes.split_off(..length);
+                        check_element_type(own, field.unwrap_or_default()).map_err(|error| {
+                            error.with_detail(format!("It is field {column} of row {row}."))
+                        })?;
+                        field.and_then(|it| from_binary_field(own, it))
                     }
                     Err(_) => Some(Value::Null),
                 };
