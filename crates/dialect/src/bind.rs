@@ -66,6 +66,8 @@ struct Binder<'a> {
     references: Vec<(usize, Expr)>,
     /// Those that are in scope. Their names are unique in the statement.
     with_queries: Vec<WithQuery>,
+    /// The values of the macros' arguments that are in scope, by their numbers, outermost first.
+    arguments: Vec<(usize, Expr)>,
     /// An outer reference has passed a table with a column of the same qualified name.
     is_captured: bool,
     /// Whether each table's name in the plan has the depth of its query, which rules that out.
@@ -82,8 +84,8 @@ struct WithQuery {
 
 impl<'a> Binder<'a> {
     fn new(context: &'a mut dyn RelationPlannerContext, numbers_tables: bool) -> Self {
-        let (scopes, references, with_queries) = Default::default();
-        Self { context, scopes, references, with_queries, is_captured: false, numbers_tables }
+        let (scopes, references, with_queries, arguments) = Default::default();
+        Self { context, scopes, references, with_queries, arguments, is_captured: false, numbers_tables }
     }
 
     fn within<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

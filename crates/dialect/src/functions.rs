@@ -1,6 +1,7 @@
 //! Scalar functions: those that typing puts in place of operators and casts, and those of
 //! PostgreSQL that DataFusion lacks or defines otherwise.
 
+mod applied;
 mod arguments;
 mod arrays;
 mod bytes;
@@ -49,6 +50,7 @@ use datafusion::logical_expr::{
 };
 use pivotwell_protocol::{Error, SqlState};
 
+pub use self::applied::{ARGUMENT, Applied, LET};
 pub use self::arguments::{BYTES, TEXT, failure};
 pub use self::arrays::{
     ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, JOIN, OVERLAPS, READ_ARRAY,
@@ -127,6 +129,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
     let all = all.chain([&OVERLAPS, &RANGE_KEY, &NUMERIC_SERIES, &PART_BOUNDS, &ROW_ID]);
     let all = all.chain([&crate::aggregates::SPREAD, &crate::aggregates::ZERO_LIKE]);
+    let all = all.chain([&applied::APPLY]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -416,6 +419,9 @@ impl ScalarUDFImpl for Definition {
         let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
         let field = Field::new(self.name, self.return_type(&types)?, true);
         let declared = match call.scalar_arguments {
+            _ if self.name == LET.name() || self.name == ARGUMENT.name() => {
+                return Ok(Arc::new(field.with_metadata(call.arg_fields[0].metadata().clone())));
+            }
             _ if self.name == DIMENSIONS.name() => return Ok(Arc::new(with_dimensions(field))),
             [_, Some(name)]
                 if self.name == FROM_ZERO.name()

@@ -59,7 +59,7 @@ pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::first_match::{first_match_order, rank_matches};
 pub use functions::{
-    Attempt, CHECK_CHANGE, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json,
+    Applied, Attempt, CHECK_CHANGE, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json,
     NAMED_CAST, PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to,
     float_text, has_dimensions, holds_plain_numeric, is_internal, is_number, is_plain_numeric,
     is_round_number, is_row, moved_range_keys, operator_of, padded_width, plain_numeric, print,

@@ -23,7 +23,7 @@ use pivotwell_calendar::{DAY, Zone, print};
 use pivotwell_protocol::Error;
 
 pub use self::bounds::on_the_column;
-pub use self::written::{WRITTEN_IN, origin, read_instants, written_in};
+pub use self::written::{WRITTEN_IN, origin, read_instants, read_instants_in, written_in};
 use serde::{Deserialize, Serialize};
 
 use crate::algebra::{named, project};

@@ -7,6 +7,7 @@ mod grouping_sets;
 mod hooks;
 mod json;
 mod macros;
+mod once;
 mod pattern;
 mod rows;
 mod select_list;
@@ -19,7 +20,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, LimitClause, Query, Select, TableFactor, Value, VisitorMut,
+    Expr, LimitClause, Query, Select, TableFactor, TableFunctionArgs, Value, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
@@ -33,6 +34,7 @@ pub use self::json::{ROW_OR_VALUE, builds_json};
 pub use self::macros::{
     MOST_DIMENSIONS, inner_arrays, macro_names, yields_rows as is_row_function,
 };
+pub use self::once::{as_let, has_subquery, stand_in};
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};
 pub use self::with_names::{
@@ -81,6 +83,11 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
         tables::name_only_column(table, self.series);
+        if let TableFactor::Function { args, .. }
+        | TableFactor::Table { args: Some(TableFunctionArgs { args, .. }), .. } = table
+        {
+            args.iter_mut().filter_map(exprs::unnamed).for_each(once::copy_arguments);
+        }
         if let TableFactor::Table { args: Some(args), .. } = table {
             args.args.iter_mut().for_each(exprs::in_nanoseconds)
         }

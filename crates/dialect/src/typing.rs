@@ -13,6 +13,7 @@ mod floats;
 mod idle_casts;
 mod implicit;
 mod keys;
+mod lets;
 mod math;
 mod numbers;
 mod order;
@@ -63,7 +64,7 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    DIMENSIONS, FROM_ZERO, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED,
+    ARGUMENT, DIMENSIONS, FROM_ZERO, LET, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED,
     UNTYPED, failure,
 };
 use crate::local_time::{is_instant, read_instants};
@@ -378,6 +379,13 @@ impl<'a> Typing<'a> {
     /// `is_shown` says that its trailing zeros can reach the client.
     #[recursive::recursive]
     fn value(&mut self, expr: Expr, schema: &DFSchemaRef, is_shown: bool) -> Result<Expr> {
+        let expr = match expr {
+            Expr::ScalarFunction(call) if call.func == *LET => {
+                return self.applied(call.args, schema, is_shown);
+            }
+            Expr::ScalarFunction(call) if call.func == *ARGUMENT => lets::argument(&call.args[1]),
+            other => other,
+        };
         let mut shown_operands = match &expr {
             _ if !is_shown || shown::hides_zeros(&expr) => 0..0,
             Expr::WindowFunction(call) => 0..call.params.args.len(),

@@ -57,7 +57,7 @@ impl Draws {
     }
 }
 
-fn is_drawn(value: &Expr) -> bool {
+pub fn is_drawn(value: &Expr) -> bool {
     let varies = |part: &Expr| subquery_of(part).is_some_and(|it| can_vary(&it.subquery));
     contains(value, |part| part.is_volatile_node() || varies(part))
 }

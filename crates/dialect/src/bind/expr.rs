@@ -7,7 +7,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::Field;
-use datafusion::common::{Column, DFSchema, DataFusionError, Result, Spans, not_impl_err};
+use datafusion::common::metadata::FieldMetadata;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Column, DFSchema, DataFusionError, Result, ScalarValue, Spans, internal_err, not_impl_err};
 use datafusion::functions::core::expr_fn::named_struct;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit};
@@ -17,19 +19,23 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_protocol::SqlState;
 use pivotwell_visit::{TreeNode, VisitMut};
 
+use super::draws::is_drawn;
 use super::scope::Entry;
 use super::{Binder, kinds, syntax_error};
 use crate::algebra::replace;
-use crate::functions::{JSON_OF, failure};
+use crate::functions::{ARGUMENT, JSON_OF, LET, failure};
 use crate::names::{folded, numbered};
 use crate::parse::take;
 use crate::session::is_aggregate;
-use crate::syntax::{ROW_OR_VALUE, as_written};
+use crate::syntax::{ROW_OR_VALUE, as_let, as_written, has_subquery, stand_in};
 use crate::typing::without_idle_casts;
 use crate::with::draws;
 
 /// The quote around the name of a bound part. No statement can write it.
 const BOUND: char = '\0';
+
+/// The most nodes of an argument that a macro copies. Copies of copies would grow exponentially.
+const LARGEST_COPY: usize = 24;
 
 impl Binder<'_> {
     #[recursive::recursive]
@@ -51,6 +57,29 @@ impl Binder<'_> {
     pub(super) fn scalar(&mut self, written: ast::Expr, clause: &str) -> Result<Expr> {
         let bound = self.expr(written)?;
         refuse(&bound, clause, &[Call::Aggregate, Call::Window, Call::Rows]).map(|()| bound)
+    }
+
+    /// The `body` of a macro, which reads `value` several times as its argument of this `number`.
+    fn macro_body(&mut self, body: &ast::Expr, number: usize, value: &ast::Expr) -> Result<Expr> {
+        let (value, mut nodes) = (self.expr(value.clone())?, 0);
+        value.apply(|_| {
+            nodes += 1;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        // Only a copy can guard a subquery.
+        let is_copied = !is_drawn(&value) && (nodes <= LARGEST_COPY || has_subquery(body));
+        let read = if is_copied {
+            value.clone()
+        } else {
+            let (_, field) = value.to_field(&self.own_scope()?.schema)?;
+            let marks = FieldMetadata::new_from_field(&field);
+            let like = Expr::Literal(ScalarValue::try_from(field.data_type())?, Some(marks));
+            ARGUMENT.call(vec![like, lit(number as u64)])
+        };
+        self.arguments.push((number, read));
+        let body = self.expr(body.clone());
+        self.arguments.pop();
+        Ok(if is_copied { body? } else { LET.call(vec![body?, lit(number as u64), value]) })
     }
 
     /// An aggregate belongs to the innermost query whose columns it reads. If that is an enclosing
@@ -285,6 +314,17 @@ impl Parts<'_, '_> {
                 }
                 _ => return Ok(Sql::AllOp { left, compare_op, right }),
             },
+            ref call if let Some((body, number, value)) = as_let(call) => {
+                let value = binder.macro_body(body, number, value)?;
+                return self.column(value);
+            }
+            ref call if let Some(number) = stand_in(call) => {
+                let found = binder.arguments.iter().rfind(|(own, _)| *own == number).cloned();
+                let Some((_, value)) = found else {
+                    return internal_err!("an argument is outside its macro");
+                };
+                return self.column(value);
+            }
             Sql::Function(ref call) if let Some(name) = row_or_value(call) => {
                 let value = binder.row_or_value(name)?;
                 return self.column(value);

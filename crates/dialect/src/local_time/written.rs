@@ -74,12 +74,14 @@ pub fn read_instants(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = plan.transform_up_with_subqueries_dyn(&mut |node| {
         let is_marked = mentions(&node, |part| origin_of(part).is_some());
         is_stale |= is_marked;
-        let read =
-            |expr: Expr| Ok(expr.transform_down(|part| Ok(Transformed::yes(read(part))))?.data);
-        let node = if is_marked { map_exprs(node, read)? } else { node };
+        let node = if is_marked { map_exprs(node, read_instants_in)? } else { node };
         if is_stale { refresh(node).map(Transformed::yes) } else { Ok(Transformed::no(node)) }
     });
     Ok(plan?.data)
+}
+
+pub fn read_instants_in(expr: Expr) -> Result<Expr> {
+    Ok(expr.transform_down(|part| Ok(Transformed::yes(read(part))))?.data)
 }
 
 fn read(mut part: Expr) -> Expr {

@@ -11,6 +11,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{call, unnamed};
 use super::macros::{fill, quoted};
+use super::once::each_once;
 use crate::parse::take;
 
 /// A name, its number of arguments, and what it stands for.
@@ -126,7 +127,10 @@ pub fn expand(name: &str, function: &mut Function) -> Result<Option<Expr>> {
         (_, [unit, first, second]) if OF_UNITS.contains(&name) => {
             in_units(name, unit, [take(first), take(second)])?
         }
-        ("decode", [value, rest @ ..]) if rest.len() > 1 => decode(value, rest)?,
+        ("decode", [value, rest @ ..]) if rest.len() > 1 => {
+            let args: Vec<_> = [value].into_iter().chain(rest).map(|it| take(it)).collect();
+            each_once(&args, |args| decode(&args[0], &args[1..]))?
+        }
         ("regexp_extract", _) => {
             let hint = "Without a match it is NULL in Trino, and '' in DuckDB. Use regexp_substr(text, \
                 pattern), or (regexp_match(text, pattern))[group], which give NULL.";
@@ -172,17 +176,17 @@ fn in_units(function: &str, unit: &Expr, args: [Expr; 2]) -> Result<Expr> {
 }
 
 /// `decode(value, search, result, …, default)`, in which NULL matches NULL.
-fn decode(value: &Expr, rest: &mut [&mut Expr]) -> Result<Expr> {
+fn decode(value: &Expr, rest: &[Expr]) -> Result<Expr> {
     let mut case = fill("CASE WHEN true THEN NULL END", &[])?;
     if let Expr::Case { conditions, else_result, .. } = &mut case {
         conditions.clear();
-        for pair in rest.chunks_mut(2) {
+        for pair in rest.chunks(2) {
             match pair {
                 [search, result] => conditions.push(CaseWhen {
-                    condition: Expr::IsNotDistinctFrom(value.clone().into(), take(search).into()),
-                    result: take(result),
+                    condition: Expr::IsNotDistinctFrom(value.clone().into(), search.clone().into()),
+                    result: result.clone(),
                 }),
-                default => *else_result = Some(take(default[0]).into()),
+                default => *else_result = Some(default[0].clone().into()),
             }
         }
     }

@@ -1,6 +1,7 @@
 //! PostgreSQL's functions and constructs that are short expressions over others.
 //!
-//! They are expanded before anything inside them is respelled, so their bodies are in our dialect.
+//! They are expanded before anything inside them is respelled, so their bodies are in our dialect. A body may
+//! read an argument many times, and it is still computed [once](super::once).
 
 use std::ops::ControlFlow;
 
@@ -14,6 +15,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{VisitMut, visit_expressions_mut};
 
 use super::exprs::{binary, call, cast, count_known, drawn_group, interpolated, unnamed};
+use super::once::each_once;
 use super::{borrowed, json};
 use crate::functions::read_items;
 use crate::names::folded;
@@ -154,17 +156,21 @@ fn each_pattern(test: &mut Expr) -> Result<Option<Expr>> {
         Expr::Array(Array { elem, .. }) | Expr::Tuple(elem) => elem,
         _ => Vec::new(),
     };
-    let each = patterns.into_iter().map(|own| {
-        let mut one = test.clone();
-        if let Expr::Like { pattern, .. } | Expr::ILike { pattern, .. } = &mut one {
-            **pattern = own;
-        }
-        one
+    let (Expr::Like { expr: subject, .. } | Expr::ILike { expr: subject, .. }) = test else {
+        return Ok(None);
+    };
+    let all = each_once(&[vec![take(subject)], patterns].concat(), |args| {
+        let each = args[1..].iter().map(|own| {
+            let mut one = test.clone();
+            if let Expr::Like { expr, pattern, .. } | Expr::ILike { expr, pattern, .. } = &mut one {
+                (**expr, **pattern) = (args[0].clone(), own.clone());
+            }
+            one
+        });
+        crate::algebra::balanced(each.collect(), |left, right| binary(left, op.clone(), right))
+            .ok_or_else(|| Error::unsupported("LIKE ANY or ALL of patterns that are not written out"))
     });
-    let all =
-        crate::algebra::balanced(each.collect(), |left, right| binary(left, op.clone(), right));
-    let refusal = || Error::unsupported("LIKE ANY or ALL of patterns that are not written out");
-    all.map(|it| Some(Expr::Nested(it.into()))).ok_or_else(refusal)
+    Ok(Some(Expr::Nested(all?.into())))
 }
 
 /// The keys and the values that `json_each` or its kin yields as rows, if it is such a function.
@@ -218,6 +224,11 @@ fn as_json(name: &str) -> String {
 
 /// `body`, with the arguments in the places of `$1` and so on.
 pub fn fill(body: &str, args: &[Expr]) -> Result<Expr> {
+    each_once(args, |args| with_copies(body, args))
+}
+
+/// The same, for arguments that may be copied.
+pub fn with_copies(body: &str, args: &[Expr]) -> Result<Expr> {
     let parser = Parser::new(&GenericDialect).try_with_sql(&format!("({body})"));
     let mut expr = parser.and_then(|mut parser| parser.parse_expr()).map_err(Error::internal)?;
     let _ = visit_expressions_mut(&mut expr, |part| {

@@ -11,6 +11,7 @@ use pivotwell_visit::visit_expressions;
 
 use super::exprs::is_quoted;
 use super::exprs::{binary, call, unnamed};
+use super::once::each_once;
 use super::tables::all_of;
 use crate::functions::{OF_ARRAY, ROW, TO_CHARACTER};
 
@@ -51,6 +52,13 @@ fn unequal_rows() -> Error {
 
 /// Rows compare field by field, with three-valued logic.
 pub fn compare_rows(left: Vec<Expr>, op: &BinaryOperator, right: Vec<Expr>) -> Result<Expr> {
+    each_once(&[&left[..], &right].concat(), |fields| {
+        let (left, right) = fields.split_at(left.len());
+        compare_copies(left.to_vec(), op, right.to_vec())
+    })
+}
+
+fn compare_copies(left: Vec<Expr>, op: &BinaryOperator, right: Vec<Expr>) -> Result<Expr> {
     use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
     if *op == BinaryOperator::Overlaps {
         return super::time::overlaps(&left, &right);
@@ -89,9 +97,13 @@ pub fn field_by_field(test: Expr) -> Result<Expr> {
             if let (Some(row), Some(low), Some(high)) =
                 (fields(expr), fields(low), fields(high)) =>
         {
-            let (from, until) =
-                (compare_rows(row.clone(), &GtEq, low)?, compare_rows(row, &LtEq, high)?);
-            Ok(not(binary(from, And, until), *negated))
+            each_once(&[&row[..], &low, &high].concat(), |fields| {
+                let (row, bounds) = fields.split_at(row.len());
+                let (low, high) = bounds.split_at(low.len());
+                let from = compare_copies(row.to_vec(), &GtEq, low.to_vec())?;
+                let until = compare_copies(row.to_vec(), &LtEq, high.to_vec())?;
+                Ok(not(binary(from, And, until), *negated))
+            })
         }
         Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right)
             if let (Some(left), Some(right)) = (fields(left), fields(right)) =>
@@ -108,16 +120,22 @@ pub fn field_by_field(test: Expr) -> Result<Expr> {
 }
 
 pub fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
-    let equals = |item| match (row, item) {
-        (Expr::Tuple(row), Expr::Tuple(item)) => {
-            compare_rows(row.clone(), &BinaryOperator::Eq, item)
+    let Expr::Tuple(row) = row else { return Err(unequal_rows()) };
+    let mut fields = row.clone();
+    for item in list {
+        match item {
+            Expr::Tuple(item) if item.len() == row.len() => fields.extend(item),
+            _ => return Err(unequal_rows()),
         }
-        _ => Err(unequal_rows()),
-    };
-    let tests = list.into_iter().map(equals).collect::<Result<_>>()?;
-    let any =
-        crate::algebra::balanced(tests, |left, right| binary(left, BinaryOperator::Or, right));
-    Ok(not(any.ok_or_else(unequal_rows)?, negated))
+    }
+    each_once(&fields, |fields| {
+        let (row, items) = fields.split_at(row.len());
+        let equals = |item: &[Expr]| compare_copies(row.to_vec(), &BinaryOperator::Eq, item.to_vec());
+        let tests = items.chunks(row.len().max(1)).map(equals).collect::<Result<_>>()?;
+        let any =
+            crate::algebra::balanced(tests, |left, right| binary(left, BinaryOperator::Or, right));
+        Ok(not(any.ok_or_else(unequal_rows)?, negated))
+    })
 }
 
 pub fn is_written_out(operand: &Expr, set: &Expr) -> bool {

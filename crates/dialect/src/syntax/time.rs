@@ -7,7 +7,7 @@ use pivotwell_calendar::{Field, Interval, read_interval};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{call, cast, is_quoted};
-use super::macros::fill;
+use super::macros::{fill, with_copies};
 use crate::functions::is_internal;
 use crate::functions::time::{PERIOD_END, PERIOD_TYPE, round_micros};
 use crate::names::folded;
@@ -148,7 +148,7 @@ pub fn overlaps(left: &[Expr], right: &[Expr]) -> Result<Expr> {
     let typed = left.iter().chain(right).filter(|it| !is_open(it)).cloned();
     let like = call(PERIOD_TYPE.name(), typed.chain([Expr::value(Value::Null)]).collect());
     let with_type = |bound: &Expr| match is_open(bound) {
-        true => fill("CASE WHEN true THEN $1 ELSE $2 END", &[bound.clone(), like.clone()]),
+        true => with_copies("CASE WHEN true THEN $1 ELSE $2 END", &[bound.clone(), like.clone()]),
         false => Ok(bound.clone()),
     };
     let bounds = |period: &[Expr]| {
@@ -158,11 +158,11 @@ pub fn overlaps(left: &[Expr], right: &[Expr]) -> Result<Expr> {
         let period = period.iter().map(with_type).collect::<Result<Vec<_>>>()?;
         let ends = [period[0].clone(), call(PERIOD_END.name(), period)];
         let last = "CASE WHEN $1 IS NOT NULL AND $2 IS NOT NULL THEN greatest($1, $2) END";
-        Ok([fill("least($1, $2)", &ends)?, fill(last, &ends)?])
+        Ok([with_copies("least($1, $2)", &ends)?, with_copies(last, &ends)?])
     };
     let test = "CASE WHEN $1 > $3 AND $1 < $4 OR $3 > $1 AND $3 < $2 THEN true \
                 WHEN $2 IS NOT NULL AND $4 IS NOT NULL THEN $1 = $3 END";
-    fill(test, &[bounds(left)?, bounds(right)?].concat())
+    with_copies(test, &[bounds(left)?, bounds(right)?].concat())
 }
 
 /// Whether a format is one of PostgreSQL's templates, and not for `strftime`.

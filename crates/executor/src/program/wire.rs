@@ -15,6 +15,7 @@ use datafusion_proto::logical_plan::DefaultLogicalExtensionCodec;
 use datafusion_proto::logical_plan::from_proto::parse_expr;
 use datafusion_proto::logical_plan::to_proto::serialize_expr;
 use datafusion_proto::protobuf;
+use pivotwell_dialect::Applied;
 use pivotwell_protocol::{ColumnId, Csv, TableSample, Target};
 use pivotwell_visit::TreeNode;
 use prost::Message;
@@ -79,7 +80,7 @@ pub(super) fn encode_expr(expr: &Expr) -> Result<EncodedExpr> {
     let heights = std::cell::RefCell::new(vec![0]);
     let descend = |node| {
         heights.borrow_mut().push(0);
-        Ok(Transformed::no(node))
+        Ok(Transformed::yes(Applied::opened(node)))
     };
     let ascend = |mut node: Expr| {
         let mut heights = heights.borrow_mut();
@@ -119,7 +120,8 @@ pub(super) fn decode_expr(encoded: &EncodedExpr, functions: &TaskContext) -> Res
         });
         pieces.push(Some(piece.data()?));
     }
-    pieces.pop().flatten().ok_or_else(|| malformed("an expression is empty"))
+    let root = pieces.pop().flatten().ok_or_else(|| malformed("an expression is empty"))?;
+    root.transform_up(|node| Ok(Transformed::yes(Applied::closed(node)))).data()
 }
 
 pub(super) fn encode_table(table: &Table) -> Result<EncodedTable> {

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{self, Ident};
 use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
 use pivotwell_dialect::effects::checked_operation;
-use pivotwell_dialect::{Attempt, as_cast, is_plain_numeric};
+use pivotwell_dialect::{Applied, Attempt, as_cast, is_plain_numeric};
 use pivotwell_visit::{TreeNode, visit_expressions_mut};
 
 /// To a reader, each of these is its first argument.
@@ -82,6 +82,10 @@ fn without_internals(node: &Expr) -> Option<Expr> {
             true => spelled_cast(value, "NUMERIC"),
             false => Some(cast(value.clone(), to)),
         };
+    }
+    if let Some((body, args)) = Applied::of(node) {
+        let body = Column::new_unqualified(as_written(body, &|_| None).ok()?);
+        return Some(Applied::opened(Applied::call(body.into(), args.to_vec())));
     }
     let is_error = |expr| matches!(Attempt::of(expr), Some((Attempt::Error, _)));
     let call = match node {
