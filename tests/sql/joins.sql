@@ -44,3 +44,11 @@ SELECT a.id, t.one FROM a LEFT JOIN (SELECT k, 1 AS one FROM b) t ON a.k = t.k;
 
 -- One subplan with two readers.
 WITH t AS (SELECT k, sum(v) AS v FROM a GROUP BY k) SELECT x.k, y.k FROM t x JOIN t y ON x.v < y.v;
+
+-- A word before JOIN is an alias, so only the missing condition tells that it was not understood.
+-- error: 42601
+SELECT * FROM a POSITIONAL JOIN b;
+-- error: 42601
+SELECT * FROM a LEFT JOIN b;
+-- error: 42601
+SELECT (SELECT count(*) FROM (a PASTE JOIN b) JOIN a AS c ON true);

@@ -15,6 +15,7 @@
 mod call;
 mod changes;
 mod expr;
+pub mod misread;
 mod query;
 mod statement;
 mod swallowed;

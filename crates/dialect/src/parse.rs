@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::mem;
 use std::ops::ControlFlow;
 
-use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::parser::{CopyToSource, CopyToStatement, DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value, VisitorMut};
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
@@ -33,7 +33,19 @@ use crate::to_error;
 
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    limits::with_stack_for(sql.len(), || parse_tokens(tokenize(sql)?)).map_err(|error| {
+    let checked = || {
+        let mut statements = parse_tokens(tokenize(sql)?)?;
+        for statement in &mut statements {
+            match statement {
+                Statement::CopyTo(CopyToStatement { source: CopyToSource::Query(query), .. }) => {
+                    accepted::misread::check(&**query)?
+                }
+                other => standard_part(other).map_or(Ok(()), |it| accepted::misread::check(&*it))?,
+            }
+        }
+        Ok(statements)
+    };
+    limits::with_stack_for(sql.len(), checked).map_err(|error: Error| {
         let is_at_end = error.position.is_none() && error.message.ends_with("found: EOF");
         let end = is_at_end.then(|| position(sql.chars().count() as u64 + 1));
         Error { position: end.unwrap_or(error.position), ..error }

@@ -272,7 +272,7 @@ async fn names_now(
         public.register_table(name, empty).map_err(dialect::to_error)?;
     }
     let statement =
-        dialect::parse(&definition)?.pop().ok_or_else(|| Error::internal("no query"))?;
+        dialect::parse_unlocated(&definition)?.pop().ok_or_else(|| Error::internal("no query"))?;
     Ok(dialect::column_names(&dialect::plan(&state, statement).await?))
 }
 

@@ -114,16 +114,15 @@ impl Binder<'_> {
         Ok(Some(self.refer(scope, Entry { name, column, field }, &[])))
     }
 
-    /// What a name means to a function that builds JSON. If it is only a table's, it means a struct of the
-    /// JSON of each column.
+    /// What a name means to a function that builds JSON. A table's means a struct of the JSON of each
+    /// column. That comes after a column of this name, and before an item of a select list.
     fn row_or_value(&mut self, name: &Ident) -> Result<Expr> {
-        let unknown = match self.resolve(std::slice::from_ref(name)) {
-            Err(unknown @ DataFusionError::SchemaError(..)) => unknown,
-            found => return found.map(|(value, _)| value),
-        };
         let table = [folded(name)];
-        let Some(scope) = self.scopes.iter().rfind(|it| it.columns_of(&table).is_some()) else {
-            return Err(unknown);
+        let is_column = |it: &Entry| it.name == table[0];
+        let has_column = self.scopes.iter().any(|it| it.columns.iter().chain(&it.functions).any(is_column));
+        let of_table = self.scopes.iter().rfind(|it| it.columns_of(&table).is_some());
+        let Some(scope) = of_table.filter(|_| !has_column) else {
+            return self.resolve(std::slice::from_ref(name)).map(|(value, _)| value);
         };
         // A padded row would be NULL, and cannot be told from a row of NULLs.
         let pads =

@@ -259,7 +259,7 @@ fn rule(column: &ColumnDef, written: &mut Written) -> Result<ColumnRule> {
 }
 
 pub(super) fn query(sql: &str) -> Result<Box<ast::Query>> {
-    match pivotwell_dialect::parse(sql).map_err(Error::unlocated)?.pop() {
+    match pivotwell_dialect::parse_unlocated(sql).map_err(Error::unlocated)?.pop() {
         Some(Statement::Statement(statement)) => match *statement {
             ast::Statement::Query(query) => Ok(query),
             _ => Err(Error::internal(format!("{sql} is no query"))),
