@@ -130,6 +130,32 @@ def test_random_statements_leave_the_same_tables(db, referee, seed):
         "UPDATE t SET v = v + 1 RETURNING 1 / (v - 1)",
         "UPDATE t SET v = v + 1 RETURNING count(*)",
         "UPDATE t SET v = v + 1 RETURNING v, v, 'x', NULL, (SELECT max(v) FROM t)",
+        "INSERT INTO public.t VALUES (1, 2), (7, 8) ON CONFLICT (id) "
+        "DO UPDATE SET v = public.t.v + excluded.v WHERE public.t.v > 0 RETURNING public.t.id, v",
+        "INSERT INTO public.t AS own VALUES (1) ON CONFLICT (id) DO UPDATE SET v = own.v + 1",
+        *(
+            "INSERT INTO t VALUES (1, 10, 'a'), (2, 21, 'b'), (3, 0, NULL) ON CONFLICT (id) "
+            f"DO UPDATE SET v = excluded.v + 1 WHERE {condition} RETURNING t.*"
+            for condition in [
+                "t IS DISTINCT FROM excluded",
+                "t.* IS DISTINCT FROM excluded.*",
+                "(public.t.*) IS NOT DISTINCT FROM (excluded.*) AND t.id > 1",
+                "ROW(t.*) IS DISTINCT FROM ROW(excluded.*)",
+                "t = excluded",
+                "t.* <> excluded.* AND EXISTS (SELECT s.* FROM s)",
+            ]
+        ),
+        "INSERT INTO t VALUES (3), (4) ON CONFLICT (id) WHERE v > 0 DO NOTHING RETURNING id",
+        "INSERT INTO t VALUES (3) ON CONFLICT (id) WHERE 1 / v > 0 AND (note IS NULL) "
+        "DO UPDATE SET v = 9, note = 'n' WHERE t.v = 0",
+        "INSERT INTO t VALUES (3) ON CONFLICT (id) WHERE nobody > 0 DO NOTHING",
+        "INSERT INTO t VALUES (3) ON CONFLICT WHERE v > 0 DO NOTHING",
+        "MERGE INTO t USING s a JOIN s b ON a.v = b.v AND b.v <> 301 ON t.id = a.id "
+        "WHEN MATCHED THEN UPDATE SET v = b.v WHEN NOT MATCHED THEN INSERT VALUES (a.id, b.v)",
+        "MERGE INTO t USING s a LEFT JOIN s b USING (v) CROSS JOIN (SELECT 2 AS n) c "
+        "ON t.id = a.id AND CASE WHEN a.id = n THEN true END WHEN MATCHED THEN DELETE",
+        "UPDATE t SET v = 1 FROM s a POSITIONAL JOIN s b",
+        "DELETE FROM t USING s POSITIONAL JOIN s b",
         "INSERT INTO t (id) VALUES (7), (8) RETURNING *",
         "INSERT INTO s DEFAULT VALUES RETURNING *",
         "INSERT INTO t VALUES (1) RETURNING id",

@@ -26,6 +26,18 @@ def table(ann, ben) -> str:
         ("UPDATE {t} SET v = NULL RETURNING (SELECT secret)", ["UPDATE", "SELECT (secret)"]),
         ("INSERT INTO {t} (id) VALUES (0) RETURNING v", ["INSERT (id)", "SELECT (v)"]),
         ("INSERT INTO {t} (id) VALUES (1) ON CONFLICT DO NOTHING", ["INSERT (id)"]),
+        (
+            "INSERT INTO {t} (id) VALUES (1) ON CONFLICT (id) DO NOTHING",
+            ["INSERT (id)", "SELECT (id)"],
+        ),
+        (
+            "INSERT INTO {t} (id) VALUES (1) ON CONFLICT ON CONSTRAINT t_pkey DO NOTHING",
+            ["INSERT (id)", "SELECT (id)"],
+        ),
+        (
+            "INSERT INTO {t} (id) VALUES (1) ON CONFLICT (id) WHERE v > 0 DO NOTHING",
+            ["INSERT (id)", "SELECT (id)", "SELECT (v)"],
+        ),
         (f"{UPSERT} v = -t.v", ["INSERT (id)", "UPDATE (v)", "SELECT (id)", "SELECT (v)"]),
         (
             f"{MERGE} WHEN MATCHED AND n > 1 THEN DELETE WHEN MATCHED THEN UPDATE SET v = 0 "

@@ -8,6 +8,7 @@ mod merge;
 mod precedence;
 mod steps;
 mod tokens;
+mod upsert;
 
 use std::convert::Infallible;
 use std::mem;
@@ -25,6 +26,7 @@ pub use self::precedence::ESCAPE;
 use self::steps::Counted;
 use self::tokens::{COLLATED, MATERIALIZED, UNLISTED, respell};
 pub use self::tokens::{tokenize, tokens_until_error};
+pub use self::upsert::{INDEX_PREDICATE, WHOLE_ROW};
 use crate::accepted::{self, Keywords};
 use crate::algebra::balanced;
 use crate::error::position;
@@ -60,7 +62,7 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
     let tokens = constants::join_constants(merge::desugar(tokens)?)?;
-    let mut tokens = joins::bracket_nested(respell(tokens)?);
+    let mut tokens = joins::bracket_nested(respell(upsert::desugar(tokens)?)?);
     crate::sampling::respell_seeds(&mut tokens);
     let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, FunctionArg,
@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use pivotwell_catalog::{Principal, Privilege};
-use pivotwell_dialect::{BaseType, DO_NOTHING, check_accepted, folded, quote_identifier};
+use pivotwell_dialect::{BaseType, DO_NOTHING, INDEX_PREDICATE, WHOLE_ROW, check_accepted, folded, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
 
@@ -32,6 +32,16 @@ struct Parts {
     selection: Option<Expr>,
     clauses: Vec<Clause>,
     returning: Vec<SelectItem>,
+}
+
+/// What `ON CONFLICT` is about.
+#[derive(Default)]
+struct Conflict {
+    keys: Vec<Vec<usize>>,
+    /// Whether the statement names its one key, which takes the right to read it.
+    is_named: bool,
+    /// It chooses among partial indexes. Every key is of the whole table, so it is only checked.
+    predicate: Option<Expr>,
 }
 
 /// An [`Action`] as it was written.
@@ -52,7 +62,7 @@ impl RemoteTables {
         statement: ast::Statement,
         who: &Principal,
     ) -> Result<Modification> {
-        let (mut proposed, mut arbiters) = (None, Vec::new());
+        let (mut proposed, mut conflict) = (None, Conflict::default());
         let Parts { verb, mut from, selection, clauses, mut returning } = match statement {
             ast::Statement::Update(update) => of_update(update)?,
             ast::Statement::Delete(delete) => of_delete(delete),
@@ -61,7 +71,7 @@ impl RemoteTables {
                 let source = insert.source.take();
                 let whole = ast::Insert { source, ..insert.clone() };
                 let (insertion, _) = proposed.insert(self.insertion(with.clone(), whole, who)?);
-                of_insert(insert, insertion, &mut arbiters)?
+                of_insert(insert, insertion, &mut conflict)?
             }
             _ => return Err(Error::internal("a statement changes no rows")),
         };
@@ -73,6 +83,9 @@ impl RemoteTables {
         let (table, schema) = (&stored.0, &stored.0.definition.schema);
         if proposed.as_ref().is_some_and(|(insertion, _)| insertion.table.id != table.id) {
             return Err(pivotwell_catalog::conflict(&table.definition.name));
+        }
+        if conflict.is_named {
+            self.check_columns(table, who, Privilege::Select, &conflict.keys[0])?;
         }
         let full_name = table.definition.full_name();
         // A `WITH` query does not hide the table that is changed.
@@ -95,6 +108,10 @@ impl RemoteTables {
         let truth = (DataType::Boolean, BaseType::Unknown);
         // The first item keeps the select list from being empty.
         let mut items = vec![(Expr::value(ast::Value::Boolean(true)), truth.clone())];
+        if let Some(mut predicate) = conflict.predicate {
+            only_target.confine(&mut predicate)?;
+            items.push((predicate, truth.clone()));
+        }
         let mut actions = Vec::new();
         for Clause { rows, condition, effect, columns, values: given } in clauses {
             let mut add_item = |mut item: Expr, data_type| {
@@ -164,7 +181,7 @@ impl RemoteTables {
             privileges,
             actions,
             has_join,
-            arbiters,
+            arbiters: conflict.keys,
         })
     }
 }
@@ -341,21 +358,43 @@ fn of_merge(merge: ast::Merge) -> Result<Parts> {
 fn of_insert(
     insert: ast::Insert,
     into: &Insertion,
-    arbiters: &mut Vec<Vec<usize>>,
+    conflict: &mut Conflict,
 ) -> Result<Parts> {
     let ast::TableObject::TableName(name) = &insert.table else {
         return Err(Error::internal("INSERT names no table"));
     };
     let quoted = |name: &Ident| quote_identifier(&folded(name));
     let table = name.0.iter().filter_map(|part| part.as_ident()).map(quoted).join(".");
-    let own = match &insert.table_alias {
-        Some(alias) => quoted(&alias.alias),
-        None => quote_identifier(&into.table.definition.full_name().name),
+    let alias = insert.table_alias.as_ref().map(|it| folded(&it.alias));
+    let own_name = alias.clone().unwrap_or_else(|| into.table.definition.full_name().name);
+    let own = quote_identifier(&own_name);
+    // An alias would hide the schema in `yard.stock.n`.
+    let mut sql = match alias {
+        Some(_) => format!("SELECT 1 FROM {table} AS {own}"),
+        None => format!("SELECT 1 FROM {table}"),
     };
-    let mut sql = format!("SELECT 1 FROM {table} AS {own}");
     let mut clauses = vec![Clause::new(Match::OnlySource, Effect::Insert)];
-    if let Some(OnInsert::OnConflict(ast::OnConflict { conflict_target, action })) = insert.on {
-        *arbiters = match (&conflict_target, &action) {
+    if let Some(OnInsert::OnConflict(ast::OnConflict { conflict_target, mut action })) = insert.on {
+        let sets = |assignment: &Assignment, mark: &str| {
+            matches!(&assignment.target, AssignmentTarget::ColumnName(name) if column_name(name).is_ok_and(|it| it == mark))
+        };
+        if let OnConflictAction::DoUpdate(update) = &mut action
+            && update.assignments.len() > 1
+            && sets(&update.assignments[0], INDEX_PREDICATE)
+        {
+            conflict.predicate = Some(update.assignments.remove(0).value);
+            if sets(&update.assignments[0], DO_NOTHING) {
+                if update.assignments.len() > 1 || update.selection.is_some() {
+                    return Err(syntax_error("syntax error after DO NOTHING"));
+                }
+                action = OnConflictAction::DoNothing;
+            }
+        }
+        if conflict.predicate.is_some() && conflict_target.is_none() {
+            return Err(syntax_error("syntax error at or near \"WHERE\""));
+        }
+        conflict.is_named = conflict_target.is_some();
+        conflict.keys = match (&conflict_target, &action) {
             (Some(named), _) => vec![arbiter(named, into)?],
             (None, OnConflictAction::DoNothing) => into.layout.constraints.keys.clone(),
             (None, OnConflictAction::DoUpdate(_)) => {
@@ -365,8 +404,10 @@ fn of_insert(
                 .with_hint("For example, ON CONFLICT (column_name)."));
             }
         };
-        if let OnConflictAction::DoUpdate(update) = action {
-            let columns = arbiters[0].iter().map(|&at| quote_identifier(into.field(at).name()));
+        if let OnConflictAction::DoUpdate(mut update) = action {
+            let rows = WholeRows { schema: &into.table.definition.schema, own: &own_name, depth: 0 };
+            update.selection.iter_mut().try_for_each(|it| rows.compare_fields(it))?;
+            let columns = conflict.keys[0].iter().map(|&at| quote_identifier(into.field(at).name()));
             let equal = columns.map(|it| format!("{own}.{it} = excluded.{it}")).join(" AND ");
             sql += &format!(" RIGHT JOIN {table} AS excluded ON {equal}");
             clauses.push(Clause {
@@ -378,6 +419,81 @@ fn of_insert(
     let from = query(&sql)?.body.as_select().map(|select| select.from.clone()).unwrap_or_default();
     let returning = insert.returning.unwrap_or_default();
     Ok(Parts { verb: Verb::Insert, from, selection: None, clauses, returning })
+}
+
+/// Spells out `stock IS DISTINCT FROM excluded`, with which an upsert skips the rows that it would not change.
+#[derive(Clone, Copy)]
+struct WholeRows<'a> {
+    schema: &'a Schema,
+    /// The name that the statement has for its table.
+    own: &'a str,
+    /// How many subqueries the visit is in. Those have names of their own, and are left alone.
+    depth: usize,
+}
+
+impl WholeRows<'_> {
+    fn compare_fields(mut self, condition: &mut Expr) -> Result<()> {
+        condition.visit(&mut self).break_value().map_or(Ok(()), Err)
+    }
+
+    /// The columns that `operand` stands for, if it is a whole row, and whether it is written `ROW(table.*)`.
+    fn fields(&self, operand: &Expr) -> Option<(Expr, bool)> {
+        let table = match operand {
+            Expr::Nested(inner) => return self.fields(inner),
+            Expr::Function(_) => {
+                let [all @ Expr::CompoundIdentifier(_)] = &values_of_row(operand.clone()).ok()?[..] else {
+                    return None;
+                };
+                return Some((self.fields(all)?.0, true));
+            }
+            Expr::Identifier(name) if self.schema.index_of(&folded(name)).is_err() => {
+                std::slice::from_ref(name)
+            }
+            Expr::CompoundIdentifier(path) => path.split_last().filter(|it| it.0.value == WHOLE_ROW)?.1,
+            _ => return None,
+        };
+        let column = |it: &FieldRef| {
+            Expr::CompoundIdentifier([table, &[Ident::with_quote('"', it.name())]].concat())
+        };
+        let is_known = [self.own, "excluded"].contains(&&*folded(table.last()?));
+        is_known.then(|| (Expr::Tuple(self.schema.fields().iter().map(column).collect()), false))
+    }
+}
+
+impl VisitorMut for WholeRows<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        use ast::BinaryOperator::{Eq, NotEq};
+        let (left, right, differs, is_operator) = match &*expr {
+            _ if self.depth > 0 => return ControlFlow::Continue(()),
+            Expr::IsDistinctFrom(left, right) => (left, right, true, false),
+            Expr::IsNotDistinctFrom(left, right) => (left, right, false, false),
+            Expr::BinaryOp { left, op: op @ (Eq | NotEq), right } => (left, right, *op == NotEq, true),
+            Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| it.value == WHOLE_ROW) => {
+                return ControlFlow::Break(Error::unsupported("this use of a table's whole row"));
+            }
+            _ => return ControlFlow::Continue(()),
+        };
+        // To `=`, the NULLs of whole rows are equal. Those of two `ROW(…)`s are not.
+        if let (Some((left, is_built)), Some((right, too))) = (self.fields(left), self.fields(right))
+            && !(is_operator && is_built && too)
+        {
+            let test = if differs { Expr::IsDistinctFrom } else { Expr::IsNotDistinctFrom };
+            *expr = test(left.into(), right.into());
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 /// The key that `ON CONFLICT` names.
