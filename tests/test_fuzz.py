@@ -3,6 +3,7 @@
 import pytest
 
 from tests.fuzz import (
+    borrowed,
     bounds,
     conditions,
     exports,
@@ -32,6 +33,12 @@ def test_random_queries_with_volatile_parts(tmp_path):
     tally = play(tmp_path, range(FIRST_VOLATILE_SEED, FIRST_VOLATILE_SEED + 2 * ROUNDS, 2))
     assert not tally.failures, "\n".join(tally.failures[:3])
     assert not tally.disputed, tally
+
+
+def test_borrowed_functions_agree_with_duckdb(connection):
+    answered, failures = borrowed.run(connection, seed=1, cases=1500)
+    assert not failures, "\n".join(failures[:5])
+    assert len(answered) == len(set(borrowed.KINDS)) and answered.total() > 1000, answered
 
 
 def test_random_conditions(tmp_path):

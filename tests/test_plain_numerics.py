@@ -235,7 +235,7 @@ TINY, HUGE = "0." + "0" * 29 + "1", "1" + "0" * 30
 @pytest.mark.parametrize(
     "call, expected",
     [
-        ("array_sort(l)", f"{{NULL,{TINY},1.5,1.50,9,10,{HUGE}}}"),
+        ("array_sort(l)", f"{{{TINY},1.5,1.50,9,10,{HUGE},NULL}}"),
         ("array_sort(l[2:4], 'DESC', 'NULLS LAST')", f"{{10,9,{TINY}}}"),
         ("array_min(l)", TINY),
         ("array_max(l)", HUGE),

@@ -85,7 +85,15 @@ struct WithQuery {
 impl<'a> Binder<'a> {
     fn new(context: &'a mut dyn RelationPlannerContext, numbers_tables: bool) -> Self {
         let (scopes, references, with_queries, arguments) = Default::default();
-        Self { context, scopes, references, with_queries, arguments, is_captured: false, numbers_tables }
+        Self {
+            context,
+            scopes,
+            references,
+            with_queries,
+            arguments,
+            is_captured: false,
+            numbers_tables,
+        }
     }
 
     fn within<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

@@ -74,7 +74,8 @@ pub use local_time::{
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::{optimize, optimize_for_client, parameter_types};
 pub use parse::{
-    DO_NOTHING, INDEX_PREDICATE, UNSTATED_FORMAT, WHOLE_ROW, change_after_with, parse, parse_unlocated, tokenize, tokens_until_error,
+    DO_NOTHING, INDEX_PREDICATE, UNSTATED_FORMAT, WHOLE_ROW, change_after_with, parse,
+    parse_unlocated, tokenize, tokens_until_error,
 };
 pub use plan::plan;
 pub use sampling::split_sample;

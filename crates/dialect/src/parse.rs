@@ -39,10 +39,12 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
         let mut statements = parse_tokens(tokenize(sql)?)?;
         for statement in &mut statements {
             match statement {
-                Statement::CopyTo(CopyToStatement { source: CopyToSource::Query(query), .. }) => {
-                    accepted::misread::check(&**query)?
+                Statement::CopyTo(CopyToStatement {
+                    source: CopyToSource::Query(query), ..
+                }) => accepted::misread::check(&**query)?,
+                other => {
+                    standard_part(other).map_or(Ok(()), |it| accepted::misread::check(&*it))?
                 }
-                other => standard_part(other).map_or(Ok(()), |it| accepted::misread::check(&*it))?,
             }
         }
         Ok(statements)

@@ -26,13 +26,13 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
 
 pub use self::arrays::without_dimensions;
-pub use self::borrowed::AGGREGATES as BORROWED_AGGREGATES;
+pub use self::borrowed::{AGGREGATES as BORROWED_AGGREGATES, has_several_meanings};
 pub use self::exprs::{beyond_decimals, binary, call, typed_as};
 pub use self::hooks::Hooks;
 pub use self::hooks::precision_and_scale;
 pub use self::json::{ROW_OR_VALUE, builds_json};
 pub use self::macros::{
-    MOST_DIMENSIONS, inner_arrays, macro_names, yields_rows as is_row_function,
+    MOST_DIMENSIONS, inner_arrays, macro_names, quoted, yields_rows as is_row_function,
 };
 pub use self::once::{as_let, has_subquery, stand_in};
 pub use self::select_list::yields_rows;

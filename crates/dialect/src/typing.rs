@@ -64,8 +64,8 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    ARGUMENT, DIMENSIONS, FROM_ZERO, LET, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED,
-    UNTYPED, failure,
+    ARGUMENT, DIMENSIONS, FROM_ZERO, LET, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT,
+    TO_NUMERIC, TYPED, UNTYPED, failure,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;

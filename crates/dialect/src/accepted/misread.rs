@@ -5,13 +5,15 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Join, JoinConstraint, JoinOperator, PipeOperator, Query, Select,
-    Statement, TableFactor, TableWithJoins, UpdateTableFromKind, Visitor,
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Join, JoinConstraint, JoinOperator,
+    PipeOperator, Query, Select, Statement, TableFactor, TableWithJoins, UpdateTableFromKind,
+    Visitor,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::Visit;
 
-use crate::syntax::flow;
+use crate::names::folded;
+use crate::syntax::{flow, has_several_meanings, quoted};
 
 pub fn check(statement: &impl Visit) -> Result<()> {
     statement.visit(&mut Misread).break_value().map_or(Ok(()), Err)
@@ -49,6 +51,10 @@ impl Visitor for Misread {
         };
         flow(conditions(table_with_joins))
     }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        flow(call(expr))
+    }
 }
 
 fn conditions(table: &TableWithJoins) -> Result<()> {
@@ -77,4 +83,46 @@ fn condition(join: &Join) -> Result<()> {
     }
     Err(Error::new(SqlState::SYNTAX_ERROR, "syntax error: a JOIN has no ON or USING")
         .with_hint("For every pair of rows, write CROSS JOIN or ON true. An unknown word before JOIN is read as an alias."))
+}
+
+fn call(expr: &Expr) -> Result<()> {
+    let Expr::Function(call) = expr else { return Ok(()) };
+    let FunctionArguments::List(list) = &call.args else { return Ok(()) };
+    let name = call.name.0.last().and_then(|it| it.as_ident()).map(folded).unwrap_or_default();
+    let hint = match (&*name, &list.args[..]) {
+        ("element_at", _) => "Write map[key] or array[position]. map_extract gives a list.",
+        ("date_format", [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(format))])
+            if quoted(format).is_some_and(has_one_meaning) =>
+        {
+            return Ok(());
+        }
+        ("date_format", _) => {
+            "Use to_char or strftime, in which %M is the minute and %B the month's name."
+        }
+        _ => return Ok(()),
+    };
+    Err(has_several_meanings(&name, hint))
+}
+
+/// Whether it has fields, and each means to Trino and MySQL what it does to `strftime`.
+fn has_one_meaning(format: &str) -> bool {
+    let format = format.replace("%%", "");
+    let is_shared = |field: &str| field.starts_with(|it| "YymdHISjabpT".contains(it));
+    format.contains('%') && format.split('%').skip(1).all(is_shared)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::parse::{parse, parse_unlocated};
+
+    #[test]
+    fn only_a_stored_text_keeps_its_meaning() {
+        for sql in [
+            "SELECT * FROM a JOIN b",
+            "SELECT element_at(m, 'k') FROM a",
+            "SELECT date_format(t, '%M') FROM a",
+        ] {
+            assert!(parse(sql).is_err() && parse_unlocated(sql).is_ok(), "{sql}");
+        }
+    }
 }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::metadata::FieldMetadata;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Column, DFSchema, DataFusionError, Result, ScalarValue, Spans, internal_err, not_impl_err};
+use datafusion::common::{
+    Column, DFSchema, DataFusionError, Result, ScalarValue, Spans, internal_err, not_impl_err,
+};
 use datafusion::functions::core::expr_fn::named_struct;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit};
@@ -119,7 +121,8 @@ impl Binder<'_> {
     fn row_or_value(&mut self, name: &Ident) -> Result<Expr> {
         let table = [folded(name)];
         let is_column = |it: &Entry| it.name == table[0];
-        let has_column = self.scopes.iter().any(|it| it.columns.iter().chain(&it.functions).any(is_column));
+        let has_column =
+            self.scopes.iter().any(|it| it.columns.iter().chain(&it.functions).any(is_column));
         let of_table = self.scopes.iter().rfind(|it| it.columns_of(&table).is_some());
         let Some(scope) = of_table.filter(|_| !has_column) else {
             return self.resolve(std::slice::from_ref(name)).map(|(value, _)| value);

@@ -51,7 +51,8 @@ impl Applied {
     }
 
     pub fn parameters<'t>(types: impl IntoIterator<Item = &'t DataType>) -> Result<DFSchema> {
-        let field = |(at, own): (usize, &DataType)| Field::new(parameter_name(at), own.clone(), true);
+        let field =
+            |(at, own): (usize, &DataType)| Field::new(parameter_name(at), own.clone(), true);
         DFSchema::try_from(Schema::new(types.into_iter().enumerate().map(field).collect_vec()))
     }
 
@@ -108,7 +109,8 @@ impl ScalarUDFImpl for Applied {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let values: Vec<_> = call.args.iter().map(|it| it.to_array(call.number_rows)).try_collect()?;
+        let values: Vec<_> =
+            call.args.iter().map(|it| it.to_array(call.number_rows)).try_collect()?;
         let parameters = Self::parameters(values.iter().map(|it| it.data_type()))?;
         let options = RecordBatchOptions::new().with_row_count(Some(call.number_rows));
         let rows = RecordBatch::try_new_with_options(parameters.inner().clone(), values, &options)?;

@@ -9,6 +9,7 @@ mod casts;
 mod fields;
 mod order;
 mod overloads;
+mod percent;
 mod units;
 
 use std::sync::{Arc, LazyLock};
@@ -32,6 +33,7 @@ pub use self::order::{
 };
 use self::overloads::OVERLOADS;
 pub use self::overloads::round_micros;
+pub use self::percent::{COMPLETED_FORMAT, COMPLETED_TEXT};
 use super::{Function, as_given, define};
 use crate::error::raise;
 use crate::session::UTC;
@@ -78,7 +80,7 @@ pub fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
         casts::ALL
             .into_iter()
             .chain(order::ALL)
-            .chain([&PERIOD_END, &PERIOD_TYPE])
+            .chain([&PERIOD_END, &PERIOD_TYPE, &COMPLETED_FORMAT, &COMPLETED_TEXT])
             .map(|function| Arc::clone(function)),
     )
 }

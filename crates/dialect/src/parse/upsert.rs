@@ -75,7 +75,9 @@ fn of_conflict(tokens: &[TokenWithSpan], words: &[Word], edits: &mut Vec<(Range<
     let mut in_query = vec![false];
     for at in condition..tokens.len() {
         match (&tokens[at].token, keyword_of(&tokens[at].token), &mut in_query[..]) {
-            (Token::SemiColon, ..) | (Token::RParen, _, [_]) | (_, K::RETURNING | K::CONFLICT, _) => break,
+            (Token::SemiColon, ..)
+            | (Token::RParen, _, [_])
+            | (_, K::RETURNING | K::CONFLICT, _) => break,
             (Token::LParen, _, &mut [.., own]) => in_query.push(own),
             (Token::RParen, ..) => _ = in_query.pop(),
             (_, K::SELECT, [.., own]) => *own = true,
@@ -90,7 +92,10 @@ fn of_conflict(tokens: &[TokenWithSpan], words: &[Word], edits: &mut Vec<(Range<
 /// The parser takes one item after `USING`, so a join gets brackets. The last `ON` is the statement's own.
 fn of_merge(words: &[Word], edits: &mut Vec<(Range<usize>, String)>) {
     let is_action = |it: &[Word]| {
-        matches!(it, [(_, K::WHEN), (_, K::MATCHED), _] | [(_, K::WHEN), (_, K::NOT), (_, K::MATCHED)])
+        matches!(
+            it,
+            [(_, K::WHEN), (_, K::MATCHED), _] | [(_, K::WHEN), (_, K::NOT), (_, K::MATCHED)]
+        )
     };
     let head = &words[..words.windows(3).position(is_action).unwrap_or(0)];
     if let Some(&(using, _)) = head.iter().find(|it| it.1 == K::USING)

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_calendar::Field;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::exprs::{call, unnamed};
+use super::exprs::{call, is_volatile, unnamed};
 use super::macros::{fill, quoted};
 use super::once::each_once;
 use crate::parse::take;
@@ -21,6 +21,8 @@ pub const MACROS: &[(&str, usize, &str)] = &[
         CASE WHEN CAST($1 AS date) = last_day($1) \
         THEN greatest(day(last_day(dateadd(month, $2, $1))) - day($1), 0) ELSE 0 END))"),
     ("array_size", 1, "cardinality($1)"),
+    ("array_sort", 1, "array_sort($1, 'ASC', 'NULLS LAST')"),
+    ("array_sort", 2, "array_sort($1, $2, 'NULLS LAST')"),
     ("charindex", 2, "strpos($2, $1)"),
     ("convert_timezone", 3, "timezone($2, timezone($1, CAST($3 AS timestamp)))"),
     ("date_from_parts", 3, "dateadd(month, $2 - 1, make_date($1, 1, 1)) + ($3 - 1)"),
@@ -43,6 +45,8 @@ pub const MACROS: &[(&str, usize, &str)] = &[
     ("last_day_of_month", 1, "last_day($1)"),
     ("lcase", 1, "lower($1)"),
     ("len", 1, "length($1)"),
+    ("list_sort", 1, "array_sort($1)"),
+    ("list_sort", 2, "array_sort($1, $2)"),
     ("nullifzero", 1, "nullif($1, 0)"),
     ("nvl2", 3, "CASE WHEN $1 IS NOT NULL THEN $2 ELSE $3 END"),
     ("parse_json", 1, "CAST($1 AS jsonb)"),
@@ -53,10 +57,8 @@ pub const MACROS: &[(&str, usize, &str)] = &[
     ("str_split", 2, "string_split($1, $2)"),
     ("string_split", 2, "CASE WHEN $1 <> '' AND $2 = '' THEN string_to_array($1, nullif($2, '')) \
         ELSE split($1, coalesce($2, '')) END"),
-    ("strftime", 2, "date_format(CAST($1 AS timestamp), replace($2, '%f', '%6f'))"),
+    ("strftime", 2, "time_strftime(CAST($1 AS timestamp), $2)"),
     ("strlen", 1, "octet_length($1)"),
-    ("strptime", 2, "timezone('UTC', to_timestamp_micros($1 || ' +0000', replace($2, '.%f', '%.f') || ' %z'))"),
-    ("time_bucket", 2, "date_bin($1, $2, '2000-01-03 00:00+00')"),
     ("to_varchar", 1, "CAST($1 AS text)"),
     ("try_to_date", 1, "TRY_CAST($1 AS date)"),
     ("try_to_double", 1, "TRY_CAST($1 AS double)"),
@@ -150,7 +152,7 @@ pub fn expand(name: &str, function: &mut Function) -> Result<Option<Expr>> {
     Ok(Some(expanded))
 }
 
-fn has_several_meanings(function: &str, hint: &str) -> Error {
+pub fn has_several_meanings(function: &str, hint: &str) -> Error {
     let message = format!("function {function} does not exist");
     Error::new(SqlState::UNDEFINED_FUNCTION, message)
         .with_detail("The systems that have it give it different results.")
@@ -166,6 +168,11 @@ fn in_units(function: &str, unit: &Expr, args: [Expr; 2]) -> Result<Expr> {
     let word = word.ok_or_else(|| Error::unsupported(format!("a computed unit for {function}")))?;
     let field = Field::named(word)?;
     let step = if field == Field::Quarter { "3 months".into() } else { format!("1 {word}") };
+    // DuckDB counts weeks of seven days, and Snowflake counts Mondays. Only the latter takes a bare word.
+    if function == "datediff" && field == Field::Week && quoted(unit).is_some() {
+        let hint = "datediff(week, …) counts the Mondays, and date_sub('week', …) the whole weeks.";
+        return Err(has_several_meanings("datediff('week', …)", hint));
+    }
     let body = match function {
         "date_diff" => format!("time_difference('{word}', $1, $2)"),
         "datediff" | "timestampdiff" => format!("time_boundaries('{word}', $1, $2)"),
@@ -233,6 +240,11 @@ fn aggregate(name: &str, written: &Function, args: &[Expr]) -> Result<Option<Exp
         {
             redefine(&mut own, if name == "mode" { name } else { "percentile_disc" }, rest);
             own.within_group = vec![sort_key(value, true)];
+        }
+        // The row and its window would each draw a value.
+        ("ratio_to_report", [value]) if is_volatile(value) => {
+            return Err(Error::unsupported("ratio_to_report of a volatile value")
+                .with_hint("Compute the value in a subquery."));
         }
         ("ratio_to_report", [value])
             if let Some(WindowType::WindowSpec(window)) = &mut own.over =>

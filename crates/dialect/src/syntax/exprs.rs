@@ -604,19 +604,23 @@ pub fn count_known(written: &Function) -> Expr {
 /// else is read from this list. The mark on its argument has the binder keep it as one.
 pub fn drawn_group(written: &Function) -> Option<Expr> {
     let value = &written.within_group[0].expr;
-    let is_volatile = |part: &Expr| match part {
-        Expr::Function(it) if VOLATILE.contains(&&*it.name.to_string().to_lowercase()) => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    };
     let mut inputs = written.filter.as_deref().into_iter().chain([value]);
-    inputs.find(|it| visit_expressions(*it, is_volatile).is_break())?;
+    inputs.find(|it| is_volatile(it))?;
     let mut values = call("array_agg", vec![call(NAMED_CAST.name(), vec![value.clone()])]);
     if let Expr::Function(call) = &mut values {
         (call.filter, call.over) = (written.filter.clone(), written.over.clone());
     }
     Some(call("array_compact", vec![values]))
+}
+
+pub fn is_volatile(expr: &Expr) -> bool {
+    let search = visit_expressions(expr, |part| match part {
+        Expr::Function(it) if VOLATILE.contains(&&*it.name.to_string().to_lowercase()) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
 }
 
 /// An aggregate of the values of `WITHIN GROUP` that are not NULL.

@@ -168,7 +168,9 @@ fn each_pattern(test: &mut Expr) -> Result<Option<Expr>> {
             one
         });
         crate::algebra::balanced(each.collect(), |left, right| binary(left, op.clone(), right))
-            .ok_or_else(|| Error::unsupported("LIKE ANY or ALL of patterns that are not written out"))
+            .ok_or_else(|| {
+                Error::unsupported("LIKE ANY or ALL of patterns that are not written out")
+            })
     });
     Ok(Some(Expr::Nested(all?.into())))
 }

@@ -130,7 +130,8 @@ pub fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
     }
     each_once(&fields, |fields| {
         let (row, items) = fields.split_at(row.len());
-        let equals = |item: &[Expr]| compare_copies(row.to_vec(), &BinaryOperator::Eq, item.to_vec());
+        let equals =
+            |item: &[Expr]| compare_copies(row.to_vec(), &BinaryOperator::Eq, item.to_vec());
         let tests = items.chunks(row.len().max(1)).map(equals).collect::<Result<_>>()?;
         let any =
             crate::algebra::balanced(tests, |left, right| binary(left, BinaryOperator::Or, right));

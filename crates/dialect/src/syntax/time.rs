@@ -8,8 +8,11 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{call, cast, is_quoted};
 use super::macros::{fill, with_copies};
+use super::once::each_once;
 use crate::functions::is_internal;
-use crate::functions::time::{PERIOD_END, PERIOD_TYPE, round_micros};
+use crate::functions::time::{
+    COMPLETED_FORMAT, COMPLETED_TEXT, PERIOD_END, PERIOD_TYPE, round_micros,
+};
 use crate::names::folded;
 use crate::parse::{take, unbracketed};
 use crate::sql_type::BaseType;
@@ -94,6 +97,16 @@ pub fn rounded(value: Expr, data_type: DataType, decimals: u64) -> Expr {
     call("time_round", vec![cast(value, data_type), decimals])
 }
 
+/// DataFusion's functions that read a time of day by the first of their formats that fits.
+const READ_BY_CHRONO: [&str; 6] = [
+    "to_timestamp",
+    "to_timestamp_micros",
+    "to_timestamp_millis",
+    "to_timestamp_nanos",
+    "to_timestamp_seconds",
+    "to_unixtime",
+];
+
 /// `None` if the call is not of time, or needs no other spelling.
 pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
     let now = |data_type| cast(call("now", vec![]), data_type);
@@ -134,6 +147,18 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
         ("to_date", [_, template]) if is_template(template) => own("time_to_date", args),
         ("to_timestamp", [_, template]) if is_template(template) => own("time_to_timestamp", args),
         ("to_timestamp", [_]) => own("time_to_timestamp", args),
+        (_, [_, _, ..]) if READ_BY_CHRONO.contains(&name) => {
+            let args: Vec<_> = args.iter().map(|it| (**it).clone()).collect();
+            let completed = each_once(&args, |args| {
+                let with_formats =
+                    |first: &Expr| [std::slice::from_ref(first), &args[1..]].concat();
+                let text = call(COMPLETED_TEXT.name(), args.to_vec());
+                let formats =
+                    args[1..].iter().map(|it| call(COMPLETED_FORMAT.name(), with_formats(it)));
+                Ok(call(name, [text].into_iter().chain(formats).collect()))
+            });
+            completed.ok()?
+        }
         _ => return None,
     })
 }

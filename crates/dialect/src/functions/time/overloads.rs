@@ -7,8 +7,8 @@ use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{ArrowNativeType, Field};
 use datafusion::common::Result;
 use pivotwell_calendar::{
-    DAY, HOUR, INFINITY, Interval, MINUTE, SECOND, Template, Zone, checked_timestamp, date_from,
-    finite, make_date, make_time, read_timestamp, timestamp_from,
+    Civil, DAY, HOUR, INFINITY, Interval, MINUTE, SECOND, Template, Zone, checked_timestamp,
+    date_from, finite, make_date, make_time, read_timestamp, timestamp_from,
 };
 use pivotwell_protocol::{Error, Result as Checked, SqlState};
 
@@ -16,7 +16,7 @@ use super::Kind::{self, *};
 use super::Overload;
 use super::call::Call;
 use super::fields::{date_part, date_trunc, extract};
-use super::units;
+use super::{percent, units};
 use crate::error::raise;
 
 const fn of(
@@ -94,6 +94,9 @@ pub const OVERLOADS: &[Overload] = &[
     of("date_bin", &[Span, Clock, Clock], Clock, date_bin),
     of("date_bin", &[Span, Instant], Instant, date_bin),
     of("date_bin", &[Span, Clock], Clock, date_bin),
+    of("time_bucket", &[Span, Instant], Instant, time_bucket),
+    of("time_bucket", &[Span, Clock], Clock, time_bucket),
+    of("time_bucket", &[Span, Date], Date, time_bucket),
     of("timezone", &[Text, Instant], Clock, at_time_zone),
     of("timezone", &[Text, Clock], Instant, at_time_zone),
     of("timezone", &[Span, Instant], Clock, at_offset),
@@ -107,6 +110,8 @@ pub const OVERLOADS: &[Overload] = &[
     of("time_to_char", &[Instant, Text], Text, to_char),
     of("time_to_char", &[Clock, Text], Text, to_char),
     of("time_to_char", &[Span, Text], Text, to_char),
+    of("time_strftime", &[Clock, Text], Text, percent::strftime),
+    of("strptime", &[Text, Text], Clock, percent::strptime),
     of("time_to_date", &[Text, Text], Date, by_template),
     of("time_to_timestamp", &[Text, Text], Instant, by_template),
     of("time_to_timestamp", &[Float], Instant, from_epoch),
@@ -223,6 +228,34 @@ fn date_bin(call: &Call) -> Result<ArrayRef> {
     let (step, value) = (call.span(0), call.whole(1));
     let origin = (call.kinds.len() > 2).then(|| call.whole(2));
     call.map(|row| step(row).bin(value(row), origin.as_ref().map_or(0, |origin| origin(row))))
+}
+
+/// As in DuckDB, steps are counted in UTC from Monday, 2000-01-03, and months from the start of that year.
+fn time_bucket(call: &Call) -> Result<ArrayRef> {
+    const MONDAY_IN_2000: i64 = 10_959 * DAY;
+    let (step, value) = (call.span(0), call.whole(1));
+    let start = |step: Interval, at: i64| match step {
+        Interval { months: months @ 1.., days: 0, micros: 0 } => timestamp_from(at, |at| {
+            let day = Civil::of(at.div_euclid(DAY));
+            let passed = (day.year - 2000) * 12 + day.month - 1;
+            let first = passed - passed.rem_euclid(months.into());
+            let year = 2000 + first.div_euclid(12);
+            // `make_date` has no year 0.
+            let year = if year > 0 { year } else { year - 1 };
+            checked_timestamp(make_date(year, first.rem_euclid(12) + 1, 1)?.into(), 0)
+        }),
+        Interval { months: 0, days: 0, .. } | Interval { months: 0, micros: 0, .. } => {
+            step.bin(at, MONDAY_IN_2000)
+        }
+        _ => Err(Error::unsupported("a bucket that is not only of months, of days or of time")),
+    };
+    if call.kinds[1] != Date {
+        return call.map(|row| start(step(row), value(row)));
+    }
+    call.map(|row| {
+        let midnight = timestamp_from(value(row), |days| checked_timestamp(days, 0))?;
+        date_from(start(step(row), midnight)?, |at| at.div_euclid(DAY))
+    })
 }
 
 /// The clock in a zone at an instant, or the instant at which it shows a time.

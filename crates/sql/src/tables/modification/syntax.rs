@@ -14,7 +14,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use pivotwell_catalog::{Principal, Privilege};
-use pivotwell_dialect::{BaseType, DO_NOTHING, INDEX_PREDICATE, WHOLE_ROW, check_accepted, folded, quote_identifier};
+use pivotwell_dialect::{
+    BaseType, DO_NOTHING, INDEX_PREDICATE, WHOLE_ROW, check_accepted, folded, quote_identifier,
+};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
 
@@ -355,11 +357,7 @@ fn of_merge(merge: ast::Merge) -> Result<Parts> {
 
 /// The table also stands for the proposed rows, which take its place in the plan. So to read a column of
 /// `excluded` takes the right to read the table's, as in PostgreSQL.
-fn of_insert(
-    insert: ast::Insert,
-    into: &Insertion,
-    conflict: &mut Conflict,
-) -> Result<Parts> {
+fn of_insert(insert: ast::Insert, into: &Insertion, conflict: &mut Conflict) -> Result<Parts> {
     let ast::TableObject::TableName(name) = &insert.table else {
         return Err(Error::internal("INSERT names no table"));
     };
@@ -375,9 +373,7 @@ fn of_insert(
     };
     let mut clauses = vec![Clause::new(Match::OnlySource, Effect::Insert)];
     if let Some(OnInsert::OnConflict(ast::OnConflict { conflict_target, mut action })) = insert.on {
-        let sets = |assignment: &Assignment, mark: &str| {
-            matches!(&assignment.target, AssignmentTarget::ColumnName(name) if column_name(name).is_ok_and(|it| it == mark))
-        };
+        let sets = |assignment: &Assignment, mark: &str| matches!(&assignment.target, AssignmentTarget::ColumnName(name) if column_name(name).is_ok_and(|it| it == mark));
         if let OnConflictAction::DoUpdate(update) = &mut action
             && update.assignments.len() > 1
             && sets(&update.assignments[0], INDEX_PREDICATE)
@@ -405,9 +401,11 @@ fn of_insert(
             }
         };
         if let OnConflictAction::DoUpdate(mut update) = action {
-            let rows = WholeRows { schema: &into.table.definition.schema, own: &own_name, depth: 0 };
+            let rows =
+                WholeRows { schema: &into.table.definition.schema, own: &own_name, depth: 0 };
             update.selection.iter_mut().try_for_each(|it| rows.compare_fields(it))?;
-            let columns = conflict.keys[0].iter().map(|&at| quote_identifier(into.field(at).name()));
+            let columns =
+                conflict.keys[0].iter().map(|&at| quote_identifier(into.field(at).name()));
             let equal = columns.map(|it| format!("{own}.{it} = excluded.{it}")).join(" AND ");
             sql += &format!(" RIGHT JOIN {table} AS excluded ON {equal}");
             clauses.push(Clause {
@@ -441,7 +439,8 @@ impl WholeRows<'_> {
         let table = match operand {
             Expr::Nested(inner) => return self.fields(inner),
             Expr::Function(_) => {
-                let [all @ Expr::CompoundIdentifier(_)] = &values_of_row(operand.clone()).ok()?[..] else {
+                let [all @ Expr::CompoundIdentifier(_)] = &values_of_row(operand.clone()).ok()?[..]
+                else {
                     return None;
                 };
                 return Some((self.fields(all)?.0, true));
@@ -449,7 +448,9 @@ impl WholeRows<'_> {
             Expr::Identifier(name) if self.schema.index_of(&folded(name)).is_err() => {
                 std::slice::from_ref(name)
             }
-            Expr::CompoundIdentifier(path) => path.split_last().filter(|it| it.0.value == WHOLE_ROW)?.1,
+            Expr::CompoundIdentifier(path) => {
+                path.split_last().filter(|it| it.0.value == WHOLE_ROW)?.1
+            }
             _ => return None,
         };
         let column = |it: &FieldRef| {
@@ -479,14 +480,19 @@ impl VisitorMut for WholeRows<'_> {
             _ if self.depth > 0 => return ControlFlow::Continue(()),
             Expr::IsDistinctFrom(left, right) => (left, right, true, false),
             Expr::IsNotDistinctFrom(left, right) => (left, right, false, false),
-            Expr::BinaryOp { left, op: op @ (Eq | NotEq), right } => (left, right, *op == NotEq, true),
-            Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| it.value == WHOLE_ROW) => {
+            Expr::BinaryOp { left, op: op @ (Eq | NotEq), right } => {
+                (left, right, *op == NotEq, true)
+            }
+            Expr::CompoundIdentifier(path)
+                if path.last().is_some_and(|it| it.value == WHOLE_ROW) =>
+            {
                 return ControlFlow::Break(Error::unsupported("this use of a table's whole row"));
             }
             _ => return ControlFlow::Continue(()),
         };
         // To `=`, the NULLs of whole rows are equal. Those of two `ROW(…)`s are not.
-        if let (Some((left, is_built)), Some((right, too))) = (self.fields(left), self.fields(right))
+        if let (Some((left, is_built)), Some((right, too))) =
+            (self.fields(left), self.fields(right))
             && !(is_operator && is_built && too)
         {
             let test = if differs { Expr::IsDistinctFrom } else { Expr::IsNotDistinctFrom };
