@@ -6,6 +6,7 @@ A call gives DuckDB's answer or is refused. Those that are marked as usual may n
 """
 
 import argparse
+import math
 import random
 import sys
 import tempfile
@@ -130,6 +131,15 @@ def answer(connection: psycopg.Connection | duckdb.DuckDBPyConnection, call: str
         return error
 
 
+def is_same(found: object, expected: object) -> bool:
+    """DuckDB rounds the seconds of an instant twice, and prints an era before the time of day."""
+    if isinstance(found, float) and isinstance(expected, float):
+        return abs(found - expected) <= math.ulp(expected)
+    if isinstance(expected, str) and " (BC)" in expected:
+        expected = expected.replace(" (BC)", "") + " BC"
+    return found == expected
+
+
 def run(ours: psycopg.Connection, seed: int, cases: int) -> tuple[Counter[str], list[str]]:
     """How many calls of each kind were answered, and the failures."""
     rng, answered, failures = random.Random(seed), Counter[str](), []
@@ -147,7 +157,7 @@ def run(ours: psycopg.Connection, seed: int, cases: int) -> tuple[Counter[str], 
             if isinstance(found, Exception):
                 is_right = not is_usual or isinstance(expected, Exception)
             else:
-                is_right = found == expected
+                is_right = is_same(found, expected)
                 answered[kind.__name__] += 1
             if not is_right:
                 failures.append(f"{zone}: {call} is {found!r}, not {expected!r}")
