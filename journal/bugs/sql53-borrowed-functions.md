@@ -11,6 +11,7 @@
 | `datediff('week', …)` | Mondays | That is Snowflake's count. DuckDB's is of seven days. | Refused. Only Snowflake takes a bare `week`, which stays. |
 
 **Test.** `tests/everyday`, and `tests/fuzz/borrowed.py`. Its first 3,000 cases found the last row, the fraction without `%S`, and buckets of days and hours, which DuckDB refuses.
+Another 27,000 found only a second `%j`, which is now refused too, and that DuckDB rounds the last bit of an `epoch` less well.
 DuckDB 1.5.5 prints stray bytes for `%n`, so that field is refused. Trino and Snowflake were not run.
 
 **Cost.** The changelog has three upgrade steps. A stored view keeps `element_at` and `date_format` as they were.

@@ -180,6 +180,7 @@ impl Fields {
                 'y' => (&mut all.year, 1969 + (digits(rest, 2)?.0 + 31) % 100),
                 'm' => (&mut all.month, digits(rest, 2)?.0),
                 'd' => (&mut all.day, digits(rest, 2)?.0),
+                'j' if all.day_of_year.is_some() => return None,
                 'j' => (&mut all.day_of_year, digits(rest, 3)?.0),
                 'H' => (&mut all.hour, digits(rest, 2)?.0),
                 'I' => {
