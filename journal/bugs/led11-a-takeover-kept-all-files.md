@@ -14,3 +14,6 @@ This also covers the time in which the query has no owner, which a pin by the ne
 **Second try,** by an independent test of the core. Answers held through 120 takeovers while tables were replaced. Room on the disks was not measured.
 
 **Later.** A journal now names revisions, and the keeper reads those. The killed coordinator itself still held every file back for 10 s. [That is 4 s now](../uniting/storage.md#led11-still-failed-at-times), if it is started again.
+
+**Not wholly fixed.** The first reproduction then passed ten times of ten, but failed once more at `482d4eb4`, beside 23 other tests: the eighth replacement got 53100.
+So files were still held back for about 7 s there. Why was not found.

@@ -49,6 +49,13 @@ were made at the same time, on three clusters. **The machine's load was 94 to 18
 Only `b99ac9aa` counts a second source that is called off as a retry. An earlier try made its runs one after another, under a load that changed as much as the effect.
 It gave the united program 1.89 and 1.71, and 2.97 and 3.25, while the other two were faster under the short pauses than without them.
 
+The same at `482d4eb4`, with nothing else running, the two programs in turns. The united program loses the same share as the released one, of a shorter time. Neither reaches the 1.16 that was once measured for `18898b89`.
+
+| Program | Calm, seconds | 1.5 s in 5, over calm | 3 s in 5, over calm |
+|---|---|---|---|
+| `18898b89` | 9.5, 8.8, 9.0 | 1.22, 1.37, 1.29 | 1.76, 1.91, 2.28 |
+| United | 6.5, 5.3, 5.4 | 1.15, 1.36, 1.28 | 1.68, 1.92, 1.93 |
+
 ## The rest
 
 | Where the lines met | Decision | Test |

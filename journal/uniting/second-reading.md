@@ -5,7 +5,7 @@ By someone who wrote none of the merge. The machine's load was 45 to 170 on 32 c
 ## The first reproductions of the bugs of 3936fd77
 
 308 of 313 pass at `bbff8198`. The other five fail at `18898b89` too, with the same errors: both tests of k77 and of ops12, and the control of ops4.
-led11, which failed there at times, passed.
+led11, which failed there at times, passed. At `482d4eb4`, with 24 processes, 307 passed: those five failed, and so did led11.
 
 ## Four ways to lose rows, all mended
 
@@ -49,7 +49,7 @@ One run ended in its tenth round, when the script failed to move a write-ahead l
 
 ## The demo and the scale benchmark
 
-`pivotwell demo` passes at `bbff8198` and `3361745e`. The script around it, which first builds the program, was not run.
+`pivotwell demo` passes at `bbff8198` and `3361745e`. `scripts/demo` passes from a fresh clone of `482d4eb4`, with the dependencies already built.
 
 The scale benchmark ran on 16 local workers at scale 1, with kills and pauses in the steps that ask for them. 16 of 17 steps passed. `thrash` failed,
 since its filter left no row below a scale of 1.25. It passes now. `machines` was not run: it needs a host for each worker.
