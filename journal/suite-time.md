@@ -77,5 +77,6 @@ Each is `.ci/run` from a fresh clone. In the first three, other builds and tests
 | 3 | `1bc12eb0` | 24 | 2,184 | 832 | The drain's test and Clippy failed. |
 | 4 | `3361745e` | 32 | 1,183 | 373 | **Passed:** 10,785 Python tests and 823 of Rust. |
 | 5 | `482d4eb4` | 32 | 807 | 2 | **Passed,** with a warm cache: 10,923 Python tests and 826 of Rust. A build at the lowest priority ran beside it. |
+| 6 | `026e2a60` | 32 | 694 | 2 | **Passed,** with a warm cache and nothing beside it. |
 
 No run began with an empty cache, though the same commands filled this one from nothing. `scripts/test --changed` was not timed with a real quick build.
