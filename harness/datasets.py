@@ -19,7 +19,7 @@ import duckdb_extensions
 from harness import paths
 
 #: Each of these keeps half of its queries in a folder `held_out`, for the final measurement.
-HALVED_SUITES = ("keys", "nulls", "wide", "clicks", "groups")
+HALVED_SUITES = ("keys", "nulls", "wide", "clicks", "groups", "warehouse")
 SUITES = ("tpch", "tpcds", "freight", "music", *HALVED_SUITES)
 FREIGHT_TABLES = (
     *("campaigns", "carriers", "claims", "contracts", "customers", "depots", "documents"),
