@@ -133,6 +133,7 @@ def test_a_query_s_page_shows_its_slowest_steps_hot_keys_and_workers(own, visit)
     expect(rows.filter(has_text="Window lag(id)")).to_contain_text(re.compile(r"\d+%.* m?s.*2M"))
     expect(page.get_by_role("list", name="Hot keys")).to_contain_text("k = NULL (3")
     expect(page.get_by_role("region", name="Slowest workers")).to_contain_text("worker-")
+    expect(page.get_by_role("region", name="Where the time went")).to_contain_text("Computing")
     expect(page.get_by_role("region", name="Timeline")).to_contain_text("window")
     expect(page.locator(".figures")).to_contain_text(re.compile(r"Queued.*Processor[\d.]+ m?s"))
 

@@ -143,6 +143,28 @@ def test_the_slowest_worker_comes_first(database):
     assert re.search(rf"Slowest workers\n  {slow.name}:", text), text
 
 
+def slot_seconds(row) -> dict[str, float]:
+    uses = row._asdict().items()
+    return {name[13:]: it for name, it in uses if name.startswith("slot_seconds_")}
+
+
+def test_each_stage_tells_when_its_workers_finished_and_what_their_slots_did(database):
+    sql = f"EXPLAIN ANALYZE {QUERIES['shuffle']}"
+    result = database.client.run(sql, join_strategy="shuffle", adaptive="off")
+    stages, text = part(result, "stages"), "\n".join(line for (line,) in result.rows)
+    assert text.count("    Launched at ") == len(stages) and "% computing" in text
+    for it in stages:
+        assert it.launched_after < it.half_finished_after <= it.most_finished_after
+        assert it.all_finished_after == pytest.approx(it.launched_after + it.seconds, abs=1e-4)
+        # Of at most three workers, 90% are all.
+        assert sum(slot_seconds(it).values()) == pytest.approx(it.workers * it.seconds, abs=0.01)
+    join = max((it for it in stages if "join" in it.title), key=lambda it: it.cpu_seconds)
+    spent = slot_seconds(join)
+    assert join.workers == 3 and spent["sending"] > 0 and spent["files"] == 0
+    assert spent["computing"] == pytest.approx(join.cpu_seconds, rel=0.3)
+    assert sum(slot_seconds(it)["exchange"] for it in part(result, "workers")) > 0
+
+
 def test_a_query_that_never_ends_has_a_profile_and_one_behind_it_is_queued(tmp_path):
     with (
         Cluster(

@@ -79,11 +79,29 @@ export interface Profile {
 }
 
 export interface Breakdown {
-  stages: { id: number; title: string; hot_keys: string[] }[];
+  stages: StageCosts[];
   steps: StepCosts[];
   /** The slowest first. */
   workers: WorkerCosts[];
   discards: Discards[];
+}
+
+export interface StageCosts {
+  id: number;
+  title: string;
+  hot_keys: string[];
+  /** Missing in a profile that an earlier version stored. */
+  finishes?: Finishes | null;
+}
+
+export interface Finishes {
+  workers: number;
+  half: number;
+  most: number;
+  last: number;
+  /** Seconds of slot time, by their use. */
+  spent: Record<string, number>;
+  last_worker: { name: string; cause: string; detail: string } | null;
 }
 
 export interface StepCosts {

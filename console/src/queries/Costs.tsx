@@ -3,6 +3,7 @@
 import type { Breakdown, Discards, StepCosts, WorkerCosts } from "../api/types";
 import { bytes, count, duration, exact, percent, plural } from "../format";
 import { Meter } from "../parts/Controls";
+import { Stages } from "./Stages";
 
 const MOST_STEPS = 20;
 const MOST_WORKERS = 5;
@@ -52,6 +53,7 @@ export function Costs({ breakdown }: { breakdown: Breakdown }) {
           </ol>
         )}
       </section>
+      <Stages stages={stages} />
       <Workers workers={workers} />
       {discards.length > 0 && <Discarded discards={discards} />}
     </>

@@ -4,10 +4,12 @@
 //! Nothing is decided by a profile. Its size has a bound, however many attempts the query
 //! had, but for one row for each of its workers. Times are seconds since the query was started.
 
+use std::collections::BTreeMap;
+
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, JoinId, PlanVersion, Rows, StageId, Strategy};
+use crate::{Bytes, JoinId, PlanVersion, Rows, StageId, Strategy, TimeUse};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Profile {
@@ -152,6 +154,51 @@ pub struct StageCosts {
     pub longest_attempt_seconds: f64,
     /// The keys that have a large share of its output, such as `customer_id = 7 (41%)`.
     pub hot_keys: Vec<String>,
+    /// `None` in a profile that an earlier version stored.
+    #[serde(default)]
+    pub finishes: Option<Finishes>,
+}
+
+impl StageCosts {
+    pub fn last_worker(&self) -> Option<&LastWorker> {
+        self.finishes.as_ref()?.last_worker.as_ref()
+    }
+}
+
+/// Seconds of slot time. Uses that took none are left out.
+pub type TimeSpent = BTreeMap<TimeUse, f64>;
+
+/// When the workers of a stage ended their last attempts in it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finishes {
+    pub workers: u32,
+    pub launched: f64,
+    pub half: f64,
+    /// When 90% of them had.
+    pub most: f64,
+    pub last: f64,
+    /// All the time of their slots, from `launched` until `most`.
+    pub spent: TimeSpent,
+    /// `None` if they ended together.
+    pub last_worker: Option<LastWorker>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastWorker {
+    pub name: String,
+    pub cause: TailCause,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
+pub enum TailCause {
+    SlowerMachine,
+    MoreWork,
+    Fault,
+    /// For other workers, other queries, or its slice.
+    Waiting,
 }
 
 /// The times are summed over all attempts, and the rows and bytes over the committed ones.
@@ -186,6 +233,9 @@ pub struct WorkerCosts {
     pub detours: u64,
     #[serde(default)]
     pub files: crate::FileTraffic,
+    /// All the time of its slots, while the query was neither queued nor waiting for its client.
+    #[serde(default)]
+    pub spent: TimeSpent,
 }
 
 /// The work that was repeated or thrown away for one reason.

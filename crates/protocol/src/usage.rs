@@ -9,7 +9,7 @@ use std::time::Duration;
 use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Bytes, Fragment, JoinId, Rows, Size, StageId};
+use crate::{AttemptId, Bytes, Fragment, JoinId, Rows, Size, Spent, StageId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
@@ -25,6 +25,8 @@ pub struct AttemptUsage {
     pub steps: Vec<StepUsage>,
     /// The time that it had a slot for.
     pub busy: Duration,
+    /// Its time on disk and its waits. Its computing is in the steps.
+    pub spent: Spent,
     pub scanned: Bytes,
     /// The processor time of the tries that ran out of memory. The steps include it.
     pub restarted: Duration,

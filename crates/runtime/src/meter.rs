@@ -9,6 +9,7 @@
 //! at any point while the heartbeat goes on reading.
 
 mod memory;
+mod stalls;
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -18,7 +19,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use nix::libc;
-use pivotwell_protocol::{AttemptUsage, Bytes, Rows, Size, StepUsage};
+use pivotwell_protocol::{AttemptUsage, Bytes, Rows, Size, Spent, StepUsage, TimeUse};
 
 pub use self::memory::MemoryGauge;
 
@@ -67,8 +68,10 @@ pub struct Meter {
     /// The memory of the broadcasts that it uses.
     broadcasts: AtomicU64,
     cpu_of_this_try: AtomicU64,
-    /// These three are emptied by each report.
+    /// These five are emptied by each report.
     busy: AtomicU64,
+    on_disk: AtomicU64,
+    without_core: AtomicU64,
     scanned: AtomicU64,
     restarted: AtomicU64,
 }
@@ -116,6 +119,8 @@ impl Meter {
             broadcasts: 0.into(),
             cpu_of_this_try: 0.into(),
             busy: 0.into(),
+            on_disk: 0.into(),
+            without_core: 0.into(),
             scanned: 0.into(),
             restarted: 0.into(),
         }
@@ -144,6 +149,11 @@ impl Meter {
             self.waiting.store(step, Relaxed);
         }
         polled
+    }
+
+    /// The innermost step that had to wait in the last turn, unless the attempt only gave way.
+    pub fn waiting_step(&self) -> Option<usize> {
+        Some(self.waiting.load(Relaxed)).filter(|&step| step != NO_STEP)
     }
 
     pub fn enter(&self, step: usize) -> InStep<'_> {
@@ -176,8 +186,11 @@ impl Meter {
             },
             memory_peak: Bytes(step.peak.load(Relaxed)),
         });
+        let mut spent = Spent::of(TimeUse::Disk, Duration::from_nanos(take(&self.on_disk)));
+        spent += Spent::of(TimeUse::Core, Duration::from_nanos(take(&self.without_core)));
         AttemptUsage {
             steps: steps.collect(),
+            spent,
             busy: Duration::from_nanos(take(&self.busy)),
             scanned: Bytes(take(&self.scanned)),
             restarted: Duration::from_nanos(take(&self.restarted)),
@@ -246,6 +259,10 @@ impl Meter {
         }
         add(&self.cpu_of_this_try, cpu);
         self.busy.fetch_add(wall, Relaxed);
+        let stalled = wall.saturating_sub(cpu);
+        let on_disk = stalls::on_disk(stalled);
+        self.on_disk.fetch_add(on_disk, Relaxed);
+        self.without_core.fetch_add(stalled - on_disk, Relaxed);
         self.scanned.fetch_add(SCANNED.take(), Relaxed);
     }
 }
@@ -325,7 +342,8 @@ mod tests {
             compute(10 * MILLISECOND);
         };
         run(&meter, meter.during(2, work));
-        let AttemptUsage { steps, scanned, busy, .. } = meter.report();
+        let AttemptUsage { steps, scanned, busy, spent, .. } = meter.report();
+        assert!((spent.total() - 0.03).abs() < 1e-6, "the stall in its turn is counted once");
         let times: Vec<_> = steps.iter().map(|it| (it.time, it.cpu)).collect();
         let expected = [(40, 40), (60, 0), (10, 10), (0, 0)];
         assert_eq!(times, expected.map(|(time, cpu)| (time * MILLISECOND, cpu * MILLISECOND)));

@@ -236,7 +236,7 @@ impl QueryExecution {
                 }
             }
         }
-        self.trace.expenses.used(worker, usage);
+        self.trace.expenses.used(cx.now, worker, usage);
     }
 
     /// Notes what the query does until the next step. Returns for how long it has waited for nothing

@@ -5,18 +5,22 @@
 //! that are waiting to be computed again, and never with the attempts that have ended.
 
 mod breakdown;
+mod finishes;
+mod history;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_protocol::profile::DiscardReason;
 use pivotwell_protocol::{
-    AttemptId, AttemptUsage, Bytes, Costs, Hello, Rows, Size, StageId, StepUsage, TrafficUsage,
-    Usage, WorkerId,
+    AttemptId, AttemptUsage, Bytes, Costs, Hello, Rows, Size, Spent, StageId, StepUsage, TimeUse,
+    TrafficUsage, Usage, WorkerId,
 };
 
+use self::finishes::LastAttempt;
+use self::history::History;
 use crate::ledger::Attempt;
 use crate::trace::MAX_STAGES;
 
@@ -25,6 +29,8 @@ use crate::trace::MAX_STAGES;
 const LATER_STAGES: StageId = StageId(u32::MAX / 8);
 const MAX_AWAITED: usize = 1 << 14;
 const MAX_HOT_KEYS: usize = 32;
+/// A worker with anything to report does so at least this often.
+const LONGEST_REPORT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug, Default)]
 pub struct Expenses {
@@ -39,6 +45,8 @@ pub struct Expenses {
     /// The last step: its time, the cluster's slots, and what the query did after it.
     last_step: Option<(Duration, u32, Activity)>,
     stages: BTreeMap<StageId, StageExpenses>,
+    /// The stages that have an attempt running.
+    open_stages: BTreeSet<StageId>,
     workers: BTreeMap<WorkerId, WorkerExpenses>,
     /// Of each worker that joined during the query: `working` at that moment.
     joined: BTreeMap<WorkerId, Duration>,
@@ -49,6 +57,8 @@ pub struct Expenses {
     blamed: BTreeMap<WorkerId, DiscardReason>,
     /// The slices that had committed and are to run again.
     recomputing: BTreeMap<(StageId, usize), DiscardReason>,
+    /// The slices that have lost an attempt to a fault, and have yet to commit.
+    retried: BTreeMap<(StageId, usize), DiscardReason>,
     discarded: BTreeMap<DiscardReason, Discarded>,
 }
 
@@ -66,6 +76,9 @@ struct StageExpenses {
     outputs: u64,
     outputs_cpu: Duration,
     effort: Effort,
+    commits: u32,
+    history: History,
+    last: Option<LastAttempt>,
     hot_keys: BTreeMap<String, Rows>,
 }
 
@@ -74,6 +87,10 @@ struct StageExpenses {
 struct Effort {
     time: Duration,
     rows: u64,
+    spent: Spent,
+    running: u32,
+    /// When the latest of them ended.
+    ended: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -87,6 +104,7 @@ struct WorkerExpenses {
     busy: Duration,
     memory_peak: Bytes,
     traffic: TrafficUsage,
+    reported_at: Duration,
     efforts: BTreeMap<StageId, Effort>,
 }
 
@@ -96,6 +114,8 @@ struct Undecided {
     attempt: Attempt,
     cpu: Duration,
     scanned: Bytes,
+    spent: Spent,
+    reported_at: Duration,
     last_report: AttemptUsage,
 }
 
@@ -150,17 +170,26 @@ impl Expenses {
         let new =
             || WorkerExpenses { name: on.name.clone(), slots: on.slots, ..Default::default() };
         self.workers.entry(attempt.worker).or_insert_with(new).attempts += 1;
-        let stage = if self.stages.len() < MAX_STAGES { attempt.stage } else { LATER_STAGES };
-        self.stages.entry(stage).or_default();
-        let (cpu, scanned, last_report) = Default::default();
-        self.undecided.insert(id, Undecided { attempt, cpu, scanned, last_report });
+        let stage = match self.stages.len() < MAX_STAGES {
+            true => attempt.stage,
+            false => self.counted_as(attempt.stage),
+        };
+        self.stages.entry(stage).or_default().history.begin(attempt.started_at);
+        self.open_stages.insert(stage);
+        self.change_efforts(&attempt, |effort| effort.running += 1);
+        let ((cpu, scanned, spent, last_report), reported_at) =
+            (Default::default(), attempt.started_at);
+        self.undecided
+            .insert(id, Undecided { attempt, cpu, scanned, spent, reported_at, last_report });
     }
 
-    pub fn used(&mut self, worker: WorkerId, usage: Usage) {
+    pub fn used(&mut self, now: Duration, worker: WorkerId, usage: Usage) {
         let Usage { attempts, traffic, memory_peak } = usage;
         let (mut cpu, mut busy) = (traffic.cpu, Duration::ZERO);
+        let mut by_stage = BTreeMap::<_, f32>::new();
         for (id, stage, usage) in attempts {
             busy += usage.busy;
+            *by_stage.entry(stage).or_default() += self.count_slot_time(now, id, &usage);
             cpu += self.used_by_attempt(id, stage, usage);
         }
         self.busy += busy;
@@ -172,7 +201,32 @@ impl Expenses {
             own.busy += busy;
             own.memory_peak = own.memory_peak.max(memory_peak);
             own.traffic += traffic;
+            let since = std::mem::replace(&mut own.reported_at, now);
+            let (since, all) =
+                (since.max(now.saturating_sub(LONGEST_REPORT)), by_stage.values().sum::<f32>());
+            for id in self.open_stages.iter().filter(|id| own.efforts.contains_key(id)) {
+                let mut beside = Spent::of(TimeUse::Sending, traffic.cpu);
+                beside[TimeUse::OtherStages] = all - by_stage.get(id).unwrap_or(&0.0);
+                if let Some(stage) = self.stages.get_mut(id).filter(|_| beside.total() > 0.0) {
+                    stage.history.add(since, now, beside);
+                }
+            }
         }
+    }
+
+    /// Returns the seconds of slot time in the report.
+    fn count_slot_time(&mut self, now: Duration, id: AttemptId, usage: &AttemptUsage) -> f32 {
+        let mut spent = usage.spent;
+        spent += Spent::of(TimeUse::Computing, usage.steps.iter().map(|step| step.cpu).sum());
+        if let Some(undecided) = self.undecided.get_mut(&id) {
+            undecided.spent += spent;
+            let (attempt, since) =
+                (undecided.attempt, std::mem::replace(&mut undecided.reported_at, now));
+            self.change_efforts(&attempt, |effort| effort.spent += spent);
+            let stage = self.stages.entry(self.counted_as(attempt.stage));
+            stage.and_modify(|it| it.history.add(since, now, spent));
+        }
+        spent.total()
     }
 
     /// Returns the processor time in the report.
@@ -213,14 +267,21 @@ impl Expenses {
 
     /// `scanned` is how many rows its scan put to its filters.
     pub fn committed(&mut self, now: Duration, id: AttemptId, scanned: Rows) {
-        let Some(Undecided { attempt, cpu, last_report, .. }) = self.undecided.remove(&id) else {
+        let Some(Undecided { attempt, cpu, spent, last_report, .. }) = self.undecided.remove(&id)
+        else {
             return;
         };
         let yielded: Size = last_report.steps.iter().map(|step| step.output).sum();
-        self.count_effort(now, &attempt, 1 + scanned.0 + yielded.rows.0);
-        let repeated = self.recomputing.remove(&(attempt.stage, attempt.slice));
+        let (rows, Attempt { worker, slice, started_at, .. }) =
+            (1 + scanned.0 + yielded.rows.0, attempt);
+        self.count_end(now, &attempt);
+        self.count_effort(now, &attempt, rows);
+        let repeated = self.recomputing.remove(&(attempt.stage, slice));
+        let fault = self.retried.remove(&(attempt.stage, slice)).or(repeated);
         let stage = self.stages.entry(self.counted_as(attempt.stage)).or_default();
         stage.outputs += 1;
+        stage.commits += 1;
+        stage.last = Some(LastAttempt { worker, slice, started_at, rows, spent, fault });
         if let Some(reason) = repeated {
             return self.discard(reason, Discarded { cpu, ..Default::default() });
         }
@@ -235,13 +296,28 @@ impl Expenses {
 
     /// Has no effect on an attempt that has committed, or has been dismissed before.
     pub fn dismissed(&mut self, now: Duration, id: AttemptId, reason: DiscardReason) {
-        use DiscardReason::{Outrun, WorkerSilent, WorkerSlow};
-        let Some(Undecided { attempt, cpu, scanned, .. }) = self.undecided.remove(&id) else {
+        use DiscardReason::{Displaced, Outrun, Pivot, QueryEnded, WorkerSilent, WorkerSlow};
+        let Some(Undecided { attempt, cpu, scanned, spent, .. }) = self.undecided.remove(&id)
+        else {
             return;
         };
+        self.count_end(now, &attempt);
         // The winner of the race has scanned the same bytes, and they count once.
         if reason == Outrun {
             self.costs.bytes_scanned.0 = self.costs.bytes_scanned.0.saturating_sub(scanned.0);
+            // The stage has waited for the attempt that was raced, more than for the winner.
+            let Attempt { stage, slice, worker, started_at } = attempt;
+            if let Some(last) = self.stages.get_mut(&stage).and_then(|it| it.last.as_mut())
+                && last.slice == slice
+                && started_at < last.started_at
+            {
+                *last = LastAttempt { worker, started_at, spent, ..*last };
+            }
+        } else if !matches!(reason, Pivot | QueryEnded | Displaced) {
+            self.retried.insert((attempt.stage, attempt.slice), reason);
+            if self.retried.len() > MAX_AWAITED {
+                self.retried.pop_first();
+            }
         }
         self.discard(reason, Discarded { attempts: 1, outputs: 0, cpu });
         // The slowest workers may never commit anything.
@@ -283,23 +359,39 @@ impl Expenses {
         while let Some((&id, _)) = self.undecided.first_key_value() {
             self.dismissed(now, id, DiscardReason::QueryEnded);
         }
-        (self.awaited, self.blamed, self.recomputing) = Default::default();
+        (self.awaited, self.blamed, self.recomputing, self.retried) = Default::default();
     }
 
     fn counted_as(&self, stage: StageId) -> StageId {
         if self.stages.contains_key(&stage) { stage } else { LATER_STAGES }
     }
 
+    fn now(&self) -> Duration {
+        self.last_step.map_or(Duration::ZERO, |step| step.0)
+    }
+
+    fn count_end(&mut self, now: Duration, attempt: &Attempt) {
+        self.change_efforts(attempt, |it| (it.running, it.ended) = (it.running - 1, now));
+        let stage = self.counted_as(attempt.stage);
+        if self.stages[&stage].effort.running == 0 {
+            self.open_stages.remove(&stage);
+        }
+    }
+
     fn count_effort(&mut self, now: Duration, attempt: &Attempt, rows: u64) {
+        self.change_efforts(attempt, |effort| {
+            effort.time += now.saturating_sub(attempt.started_at);
+            effort.rows += rows;
+        });
+    }
+
+    /// Those of the attempt's stage: on its worker, and on all.
+    fn change_efforts(&mut self, attempt: &Attempt, change: impl Fn(&mut Effort)) {
         let stage = self.counted_as(attempt.stage);
         let of_worker =
             self.workers.get_mut(&attempt.worker).map(|it| it.efforts.entry(stage).or_default());
-        for effort in
-            of_worker.into_iter().chain([&mut self.stages.entry(stage).or_default().effort])
-        {
-            effort.time += now.saturating_sub(attempt.started_at);
-            effort.rows += rows;
-        }
+        let of_all = &mut self.stages.entry(stage).or_default().effort;
+        of_worker.into_iter().chain([of_all]).for_each(change);
     }
 
     fn discard(&mut self, reason: DiscardReason, more: Discarded) {

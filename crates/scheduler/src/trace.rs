@@ -183,7 +183,8 @@ impl Trace {
     pub fn breakdown(&self, planner: &Planner) -> Breakdown {
         let longest =
             self.stages.values().map(|it| it.slowest.map_or(Duration::ZERO, |it| it.length()));
-        self.expenses.breakdown(planner, self.stage_spans(planner).iter().zip(longest))
+        let spans = self.stage_spans(planner);
+        self.expenses.breakdown(planner, self.began.unwrap_or_default(), spans.iter().zip(longest))
     }
 
     /// `None` if the query never started.

@@ -23,7 +23,7 @@ use pivotwell_formats::scan::Files;
 use pivotwell_operators::join::JoinTable;
 use pivotwell_protocol::{
     AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Manifest, Piece, QueryId, Route,
-    SqlState, StageId, StepPositions, Task, Wear,
+    SqlState, StageId, StepPositions, Task, TimeUse, Wear,
 };
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::holdings::Evictions;
@@ -36,6 +36,7 @@ use crate::engine::{breach_to_failure, to_failure, unwound};
 use crate::memory::{Company, Seat};
 use crate::node::Node;
 use crate::turns::Due;
+use crate::waits::{Waits, awaited_in};
 
 /// An attempt that has waited so often to be alone is placed again, perhaps on another worker.
 const MOST_VAIN_WAITS: u32 = 20;
@@ -68,6 +69,7 @@ pub struct OpenQuery {
     pub memory: Arc<MemoryGauge>,
     pub sources: Arc<Sources>,
     pub due: Arc<Due>,
+    pub waits: Arc<Waits>,
     files: Arc<Files>,
     pub stored: QueryReader,
     decoders: Arc<Semaphore>,
@@ -94,6 +96,7 @@ impl OpenQuery {
             memory: Arc::default(),
             sources: Arc::default(),
             due: Arc::default(),
+            waits: Waits::new(node.hello.slots),
             files: Arc::new(node.files.with(Arc::new(stored.clone()))),
             stored,
             decoders: Arc::new(Semaphore::new(node.hello.slots as usize)),
@@ -235,7 +238,9 @@ impl Attempt {
 
     async fn compute(self: Arc<Self>, node: Arc<Node>) -> Result<Finished, Failure> {
         let Task { query, attempt, .. } = self.task;
-        let work = self.progress.meter.run(self.persist(&node));
+        let meter = &self.progress.meter;
+        let awaited = || awaited_in(&self.task.fragment, meter.waiting_step());
+        let work = self.query.waits.begin(attempt).run(meter.run(self.persist(&node)), awaited);
         let (mut outcome, busy) = node.turns.clone().run(self.query.due.clone(), work).await;
         self.query.seats.lock().remove(&attempt);
         // A thread that was given up may get here after its query has been discarded.
@@ -339,6 +344,7 @@ impl Attempt {
                 tokio::time::sleep(TIME_BETWEEN_LOOKS_FOR_ROOM).await;
             }
         });
+        let waiting = self.query.waits.during(attempt, TimeUse::Memory, waiting);
         match (self.cancelled.run_until_cancelled(waiting).await, failure) {
             (None, _) => Err(Failure::Cancelled),
             _ if node.evictions().ended > gone_before => Ok(()),
@@ -363,6 +369,7 @@ impl Attempt {
             wanted,
             may_stand,
         ));
+        let admitted = self.query.waits.during(self.task.attempt, TimeUse::Memory, admitted);
         let seat = admitted.await.ok_or(Failure::Cancelled)?;
         if restart::is_emergency() {
             return Err(Failure::Cancelled);
@@ -398,6 +405,7 @@ impl Attempt {
         let mut supply = Supply { task_env, bytes_read: self.progress.broadcast.clone() };
         let meter = &self.progress.meter;
         let lending = self.query.broadcast_cache.lend(&self.task.fragment, &supply, meter);
+        let lending = self.query.waits.during(self.task.attempt, TimeUse::Broadcast, lending);
         let loan = self.cancelled.run_until_cancelled(lending).await;
         let loan = loan.unwrap_or(Err(Failure::Cancelled)).map_err(raise)?;
         supply.task_env.reader =

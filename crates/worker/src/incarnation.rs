@@ -92,7 +92,11 @@ struct Query {
 
 impl Query {
     fn usage<'a>(&self, attempts: impl IntoIterator<Item = &'a Running>) -> Usage {
-        let attempts = attempts.into_iter().map(|it| (it.attempt, it.stage, it.progress.usage()));
+        let attempts = attempts.into_iter().map(|it| {
+            let mut usage = it.progress.usage();
+            usage.spent += self.open.waits.report(it.attempt);
+            (it.attempt, it.stage, usage)
+        });
         let (traffic, memory_peak) = (self.traffic.report(), self.open.memory.peak());
         Usage { attempts: attempts.collect(), traffic, memory_peak }
     }

@@ -22,6 +22,7 @@ mod terms;
 mod tests;
 mod thread_priority;
 mod turns;
+mod waits;
 mod wear;
 
 use std::fs::{File, TryLockError};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::profile::{Breakdown, StepCosts};
+use pivotwell_protocol::profile::{Breakdown, Finishes, LastWorker, StepCosts};
 use pivotwell_protocol::{Bytes, Costs, Totals};
 
 const SLOWEST_STEPS: usize = 3;
@@ -26,6 +26,7 @@ pub fn describe_costs(breakdown: &Breakdown, totals: &Totals, elapsed: Duration)
         ));
         lines.extend(steps.iter().filter(|step| step.stage == Some(id)).map(describe_step));
         lines.extend(stage.hot_keys.iter().map(|key| format!("    Hot key: {key}")));
+        lines.extend(stage.finishes.iter().flat_map(describe_finishes));
     }
     let unstaged = steps.iter().filter(|step| step.stage.is_none()).map(describe_step);
     lines.extend(steps.iter().any(|step| step.stage.is_none()).then(|| "  All stages".to_owned()));
@@ -80,6 +81,25 @@ pub fn describe_costs(breakdown: &Breakdown, totals: &Totals, elapsed: Duration)
          {bytes_spilled} spilled, {attempts_retried} attempts retried"
     ));
     lines.join("\n")
+}
+
+fn describe_finishes(finishes: &Finishes) -> Vec<String> {
+    let Finishes { workers, launched, half, most, last, ref spent, ref last_worker } = *finishes;
+    let [launched, half, most, last] = [launched, half, most, last].map(time);
+    let ended = match workers {
+        1 => format!("its worker finished at {last}"),
+        _ => format!("of {workers} workers half finished at {half}, 90% at {most}, all at {last}"),
+    };
+    let all: f64 = spent.values().sum();
+    let shares = spent.iter().map(|(purpose, seconds)| (purpose, (100.0 * seconds / all).round()));
+    let shares = shares.filter(|it| it.1 > 0.0);
+    let shares: Vec<_> = shares.map(|(it, share)| format!("{share}% {}", it.in_words())).collect();
+    let mut lines = vec![format!("    Launched at {launched}; {ended}")];
+    lines.extend(shares.first().map(|_| format!("    Slots until {most}: {}", shares.join(", "))));
+    lines.extend(last_worker.iter().map(|LastWorker { name, cause, detail }| {
+        format!("    Last was {name}, {cause}: {detail}")
+    }));
+    lines
 }
 
 fn describe_step(step: &StepCosts) -> String {

@@ -107,7 +107,7 @@ impl ProfileCache {
 impl Driver {
     /// Of a query that this coordinator is running.
     pub fn progress(&self, query: QueryId) -> Option<Progress> {
-        self.scheduler.lock().progress(query)
+        self.latest(&self.terms.get(query)?.published.progress, |it| it.progress(query))
     }
 
     /// As JSON. That of another coordinator's query is as old as its last saving.
@@ -191,5 +191,21 @@ impl Driver {
         let began_at = Utc::now().timestamp_micros() as f64 / 1e3 - age * 1e3;
         let json = serde_json::to_string(&Dated { began_at, profile }).map_err(Error::internal)?;
         Ok(Some((SavedProfile { query, epoch, notable, json }, totals)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stage_that_an_earlier_version_stored_still_opens() {
+        let stored = r#"{"stages": [{"id": 0, "title": "scan", "seconds": 1, "cpu_seconds": 1,
+            "attempts": 1, "longest_attempt_seconds": 1, "hot_keys": []}], "steps": [], "discards": [],
+            "workers": [{"name": "w", "attempts": 1, "attempt_seconds": 1, "expected_seconds": 1,
+            "cpu_seconds": 1, "idle_seconds": 0, "memory_peak": 0, "bytes_sent": 0,
+            "bytes_received": 0, "peers": 0, "detours": 0}]}"#;
+        let opened: Breakdown = serde_json::from_str(stored).unwrap();
+        assert!(opened.stages[0].finishes.is_none() && opened.workers[0].spent.is_empty());
     }
 }

@@ -7,8 +7,9 @@ use pivotwell_planner::Planner;
 use pivotwell_protocol::profile::{
     Breakdown, Discards, StageCosts, StageSpan, StepCosts, WorkerCosts,
 };
-use pivotwell_protocol::{Rows, StageId, StepUsage};
+use pivotwell_protocol::{Rows, Spent, StageId, StepUsage, TimeUse};
 
+use super::finishes::within;
 use super::{Expenses, StageExpenses};
 use crate::ledger::is_copier;
 
@@ -20,10 +21,12 @@ const HOT_SHARE_DIVISOR: u64 = 20;
 const MOST_KEYS_NAMED: usize = 3;
 
 impl Expenses {
-    /// `stages` are those of the timeline, each with the time of its longest attempt.
+    /// `stages` are those of the timeline, each with the time of its longest attempt. Their times
+    /// count from `began`.
     pub fn breakdown<'a>(
         &self,
         planner: &Planner,
+        began: Duration,
         stages: impl Iterator<Item = (&'a StageSpan, Duration)>,
     ) -> Breakdown {
         let stages = stages.filter_map(|(span, longest)| {
@@ -36,6 +39,11 @@ impl Expenses {
                 attempts: span.attempts,
                 longest_attempt_seconds: longest.as_secs_f64(),
                 hot_keys: own.name_hot_keys(planner, span.id),
+                finishes: self.finishes(
+                    span.id,
+                    began,
+                    began + Duration::from_secs_f64(span.launched),
+                ),
             })
         });
         let discards = self.discarded.iter().map(|(&reason, it)| Discards {
@@ -107,6 +115,8 @@ impl Expenses {
             });
             let joined = self.joined.get(id).copied().unwrap_or_default();
             let present = it.left.unwrap_or(self.working).saturating_sub(joined);
+            let mut spent = Spent::of(TimeUse::Sending, it.traffic.cpu);
+            it.efforts.values().for_each(|effort| spent += effort.spent);
             WorkerCosts {
                 name: it.name.clone(),
                 attempts: it.attempts,
@@ -125,6 +135,7 @@ impl Expenses {
                 peers: it.traffic.peers,
                 detours: it.traffic.detours,
                 files: it.traffic.files,
+                spent: within(spent, present * it.slots),
             }
         });
         let mut workers: Vec<_> = workers.collect();

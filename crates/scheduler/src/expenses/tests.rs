@@ -1,4 +1,5 @@
 use pivotwell_protocol::Mount;
+use pivotwell_protocol::profile::{Finishes, TailCause};
 
 use super::*;
 
@@ -30,7 +31,7 @@ fn spend(expenses: &mut Expenses, id: u32, stage: u32, worker: u32, seconds: u32
     let hot_keys = vec![(id.to_string(), Rows(1))];
     let usage = AttemptUsage { steps, busy: time, hot_keys, ..AttemptUsage::default() };
     let attempts = vec![(AttemptId(id), StageId(stage), usage)];
-    expenses.used(WorkerId(worker), Usage { attempts, ..Usage::default() });
+    expenses.used(time, WorkerId(worker), Usage { attempts, ..Usage::default() });
 }
 
 fn run(expenses: &mut Expenses, id: u32, stage: u32, slice: usize, worker: u32, seconds: u32) {
@@ -124,7 +125,7 @@ fn a_slice_that_is_raced_counts_its_scanned_bytes_once() {
     let scan = |expenses: &mut Expenses, id, bytes| {
         let usage = AttemptUsage { scanned: Bytes(bytes), ..AttemptUsage::default() };
         let attempts = vec![(AttemptId(id), StageId(0), usage)];
-        expenses.used(WorkerId(id), Usage { attempts, ..Usage::default() });
+        expenses.used(SECOND, WorkerId(id), Usage { attempts, ..Usage::default() });
     };
     let it = &mut Expenses::default();
     for (id, bytes) in [(0, 100), (1, 60)] {
@@ -135,4 +136,55 @@ fn a_slice_that_is_raced_counts_its_scanned_bytes_once() {
     it.dismissed(SECOND, AttemptId(1), DiscardReason::Outrun);
     scan(it, 1, 40);
     assert_eq!(it.costs().bytes_scanned, Bytes(100));
+}
+
+/// Worker `id` runs one attempt from the start, with so many rows and seconds.
+fn finish(it: &mut Expenses, id: u32, rows: u64, computing: u32, waiting: u32) {
+    let (cpu, now) = (computing * SECOND, (computing + waiting) * SECOND);
+    let (steps, spent) = (
+        vec![StepUsage { cpu, ..Default::default() }],
+        Spent::of(TimeUse::Files, waiting * SECOND),
+    );
+    let usage = AttemptUsage { steps, spent, ..Default::default() };
+    let attempts = vec![(AttemptId(id), StageId(0), usage)];
+    it.used(now, WorkerId(id), Usage { attempts, ..Usage::default() });
+    it.committed(now, AttemptId(id), Rows(rows));
+}
+
+/// Twenty workers have a slice each. Ten take 2 s, nine take 4, and the last is up to `last`.
+fn stage_with(last: impl Fn(&mut Expenses)) -> Finishes {
+    let it = &mut Expenses::default();
+    (0..20).for_each(|id| begin(it, id, 0, id as usize, id));
+    (0..19).for_each(|id| finish(it, id, 1000, 2, if id < 10 { 0 } else { 2 }));
+    last(it);
+    it.finishes(StageId(0), Duration::ZERO, Duration::ZERO).unwrap()
+}
+
+#[test]
+fn the_slots_time_is_counted_until_nine_in_ten_workers_have_finished() {
+    let Finishes { workers, half, most, last, spent, .. } =
+        stage_with(|it| finish(it, 19, 1000, 20, 0));
+    assert_eq!((workers, half, most, last), (20, 2.0, 4.0, 20.0));
+    assert!((spent.values().sum::<f64>() - 20.0 * 2.0 * 4.0).abs() < 0.01);
+    let expected = [(TimeUse::Computing, 42.0), (TimeUse::Files, 18.0), (TimeUse::NoWork, 100.0)];
+    assert_eq!(spent.len(), expected.len());
+    assert!(expected.iter().all(|(purpose, it)| (spent[purpose] - it).abs() < 1.0), "{spent:?}");
+}
+
+#[test]
+fn the_last_worker_is_told_to_be_slow_overworked_waiting_or_mending_a_fault() {
+    let last = |end: &dyn Fn(&mut Expenses)| {
+        let last = stage_with(end).last_worker.unwrap();
+        (last.name, last.cause)
+    };
+    let worker = |cause| ("worker-19".to_owned(), cause);
+    assert_eq!(last(&|it| finish(it, 19, 1000, 20, 0)), worker(TailCause::SlowerMachine));
+    assert_eq!(last(&|it| finish(it, 19, 10_000, 20, 0)), worker(TailCause::MoreWork));
+    assert_eq!(last(&|it| finish(it, 19, 1000, 2, 18)), worker(TailCause::Waiting));
+    let lost = |it: &mut Expenses| {
+        it.dismissed(SECOND, AttemptId(19), DiscardReason::WorkerLeft);
+        begin(it, 20, 0, 19, 20);
+        finish(it, 20, 1000, 20, 0);
+    };
+    assert_eq!(last(&lost), ("worker-20".to_owned(), TailCause::Fault));
 }

@@ -2,8 +2,8 @@
 
 use arrow::array::RecordBatch;
 use pivotwell_catalog::{Catalog, QueryFilter, QueryRecord};
-use pivotwell_protocol::profile::Breakdown;
-use pivotwell_protocol::{Identity, Result};
+use pivotwell_protocol::profile::{Breakdown, TimeSpent};
+use pivotwell_protocol::{Identity, Result, TimeUse};
 
 use super::Live;
 use super::rows::Columns;
@@ -67,6 +67,15 @@ impl ProfilePart {
                 .text("hot_keys", |(_, it)| {
                     (!it.hot_keys.is_empty()).then(|| it.hot_keys.join("; "))
                 })
+                .count("workers", |(_, it)| it.finishes.as_ref().map(|it| u64::from(it.workers)))
+                .real("launched_after", |(_, it)| it.finishes.as_ref().map(|it| it.launched))
+                .real("half_finished_after", |(_, it)| it.finishes.as_ref().map(|it| it.half))
+                .real("most_finished_after", |(_, it)| it.finishes.as_ref().map(|it| it.most))
+                .real("all_finished_after", |(_, it)| it.finishes.as_ref().map(|it| it.last))
+                .text("last_worker", |(_, it)| Some(&it.last_worker()?.name))
+                .text("last_cause", |(_, it)| Some(it.last_worker()?.cause.to_string()))
+                .text("last_detail", |(_, it)| Some(&it.last_worker()?.detail))
+                .spent(|it| it.finishes.as_ref().map(|it| &it.spent))
                 .finish(),
             Self::Steps => of_queries(&flatten(profiles, |it| &it.steps))
                 .count("stage", |(_, it)| it.stage.map(|stage| u64::from(stage.0)))
@@ -96,6 +105,7 @@ impl ProfilePart {
                 .count("file_reads_made", |(_, it)| it.files.reads_made)
                 .count("file_peers", |(_, it)| it.files.peers)
                 .real("file_wait_seconds", |(_, it)| it.files.wait.as_secs_f64())
+                .spent(|it| Some(&it.spent).filter(|it| !it.is_empty()))
                 .finish(),
             Self::Discards => of_queries(&flatten(profiles, |it| &it.discards))
                 .text("reason", |(_, it)| Some(it.reason.to_string()))
@@ -104,6 +114,16 @@ impl ProfilePart {
                 .real("cpu_seconds", |(_, it)| it.cpu_seconds)
                 .finish(),
         }
+    }
+}
+
+impl<'b, T> Columns<'_, (&'b QueryRecord, &'b T)> {
+    /// One for each use of slot time. They are NULL in a profile that an earlier version stored.
+    fn spent(self, of: impl Fn(&T) -> Option<&TimeSpent>) -> Self {
+        TimeUse::ALL.iter().fold(self, |columns, purpose| {
+            let seconds = |spent: &TimeSpent| spent.get(purpose).copied().unwrap_or_default();
+            columns.real(&format!("slot_seconds_{purpose}"), |(_, it)| of(it).map(seconds))
+        })
     }
 }
 

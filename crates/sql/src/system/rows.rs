@@ -160,7 +160,7 @@ pub fn table_statistics(rows: &[(Arc<Table>, Health)]) -> Result<RecordBatch> {
 /// Turns rows into a batch, one column at a time.
 pub(super) struct Columns<'a, Row> {
     rows: &'a [Row],
-    columns: Vec<(&'static str, ArrayRef, bool)>,
+    columns: Vec<(String, ArrayRef, bool)>,
 }
 
 impl<'a, Row> Columns<'a, Row> {
@@ -168,32 +168,28 @@ impl<'a, Row> Columns<'a, Row> {
         Self { rows, columns: Vec::new() }
     }
 
-    pub fn count<T: Into<Option<u64>>>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self {
+    pub fn count<T: Into<Option<u64>>>(self, name: &str, get: impl Fn(&Row) -> T) -> Self {
         let signed = |count: u64| i64::try_from(count).unwrap_or(i64::MAX);
         let values: Int64Array = self.rows.iter().map(|row| get(row).into().map(signed)).collect();
         self.with(name, Arc::new(values))
     }
 
-    pub fn real<T: Into<Option<f64>>>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self {
+    pub fn real<T: Into<Option<f64>>>(self, name: &str, get: impl Fn(&Row) -> T) -> Self {
         let values: Float64Array = self.rows.iter().map(|row| get(row).into()).collect();
         self.with(name, Arc::new(values))
     }
 
-    pub fn text<T: AsRef<str>>(
-        self,
-        name: &'static str,
-        get: impl Fn(&'a Row) -> Option<T>,
-    ) -> Self {
+    pub fn text<T: AsRef<str>>(self, name: &str, get: impl Fn(&'a Row) -> Option<T>) -> Self {
         let values: StringViewArray = self.rows.iter().map(get).collect();
         self.with(name, Arc::new(values))
     }
 
-    pub fn flag(self, name: &'static str, get: impl Fn(&Row) -> bool) -> Self {
+    pub fn flag(self, name: &str, get: impl Fn(&Row) -> bool) -> Self {
         let values: BooleanArray = self.rows.iter().map(get).collect();
         self.with(name, Arc::new(values))
     }
 
-    pub fn time<T>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self
+    pub fn time<T>(self, name: &str, get: impl Fn(&Row) -> T) -> Self
     where
         T: Into<Option<DateTime<Utc>>>,
     {
@@ -202,8 +198,8 @@ impl<'a, Row> Columns<'a, Row> {
         self.with(name, Arc::new(values))
     }
 
-    fn with(mut self, name: &'static str, values: ArrayRef) -> Self {
-        self.columns.push((name, values, true));
+    fn with(mut self, name: &str, values: ArrayRef) -> Self {
+        self.columns.push((name.to_owned(), values, true));
         self
     }
 
