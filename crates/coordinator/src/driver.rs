@@ -19,6 +19,7 @@ mod file_locations;
 mod ordering;
 mod origin;
 mod profile_cache;
+mod published;
 mod running;
 mod terms;
 
@@ -55,6 +56,7 @@ pub use ordering::Ordering;
 use origin::Origin;
 pub use origin::stored_tables_of;
 use profile_cache::ProfileCache;
+use published::Published;
 pub use running::{Receipts, RunningQuery};
 pub use terms::{Owned, Terms};
 
@@ -91,6 +93,8 @@ pub struct Driver {
     tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
+    published: Arc<Published>,
+    limits: Limits,
     mailbox: mpsc::Sender<Message>,
     profile_cache: Arc<ProfileCache>,
     /// By kind.
@@ -122,6 +126,8 @@ impl Driver {
             tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
+            published: Arc::default(),
+            limits,
             mailbox,
             profile_cache: Arc::new(ProfileCache::new()),
             pivots: Labelled::default(),
@@ -255,9 +261,8 @@ impl Driver {
         }
     }
 
-    /// As far as they can be had without waiting for a scheduler that is busy.
     fn last_totals(&self, owned: &Owned) -> Totals {
-        let totals = self.scheduler.try_lock_for(TICK).and_then(|it| it.totals(owned.term.query));
+        let totals = *owned.published.totals.lock();
         owned.reported(totals.or(owned.final_totals.get().copied()).unwrap_or_default())
     }
 
@@ -267,11 +272,11 @@ impl Driver {
 
     /// Those of its queries that have given up their places, because their clients do not read.
     pub fn parked(&self) -> Vec<QueryId> {
-        let (owned, scheduler) = (self.terms.all(), self.scheduler.lock());
-        let mut parked: Vec<_> = owned.iter().map(|it| it.term.query).collect();
-        parked.retain(|&query| scheduler.is_parked(query));
-        parked.sort();
-        parked
+        let mut all: Vec<_> = self.terms.all().iter().map(|it| it.term.query).collect();
+        all.sort();
+        self.latest(&self.published.parked, |scheduler| {
+            all.into_iter().filter(|&query| scheduler.is_parked(query)).collect()
+        })
     }
 
     pub fn explain(&self, query: Query, settings: Settings, ordering: &Ordering) -> Result<String> {
@@ -281,20 +286,22 @@ impl Driver {
 
     /// Refuses a query before it is planned, if the scheduler would refuse it afterwards.
     pub fn check_room_for(&self, user: &str) -> Result<()> {
-        self.scheduler.lock().check_room_for(user)
+        self.if_free(|scheduler| scheduler.check_room_for(user)).unwrap_or(Ok(()))
     }
 
     pub(crate) fn capacity(&self) -> Capacity {
-        self.scheduler.lock().capacity().unwrap_or(SMALLEST_CLUSTER)
+        // A plan for the wrong size of cluster is worse than a wait.
+        let latest = self.latest(&self.published.capacity, Scheduler::capacity);
+        latest.or_else(|| self.scheduler.lock().capacity()).unwrap_or(SMALLEST_CLUSTER)
     }
 
     pub fn limits(&self) -> Limits {
-        self.scheduler.lock().limits()
+        self.limits
     }
 
-    /// Returns how many queries have been admitted here.
-    pub fn share_limits(&self, elsewhere: Elsewhere) -> usize {
-        self.scheduler.lock().share_limits(elsewhere)
+    /// Returns how many queries have been admitted here, or `None` if the scheduler is too busy to hear.
+    pub fn share_limits(&self, elsewhere: Elsewhere) -> Option<usize> {
+        self.if_free(|scheduler| scheduler.share_limits(elsewhere))
     }
 
     /// Has the workers work for all of these, given by name and address.
@@ -319,7 +326,9 @@ impl Driver {
     }
 
     pub fn active_workers(&self) -> usize {
-        self.scheduler.lock().workers().filter(|it| it.liveness == Liveness::Active).count()
+        self.latest(&self.published.active_workers, |scheduler| {
+            scheduler.workers().filter(|it| it.liveness == Liveness::Active).count()
+        })
     }
 
     pub fn workers(&self) -> Vec<WorkerRow> {
@@ -347,17 +356,19 @@ impl Driver {
         rows.collect()
     }
 
+    /// Of a query that the scheduler has. They may be one tick old.
     pub fn totals(&self, query: QueryId) -> Option<Totals> {
-        let totals = self.scheduler.lock().totals(query)?;
-        Some(self.terms.get(query).map_or(totals, |owned| owned.reported(totals)))
+        let owned = self.terms.get(query)?;
+        let totals = *owned.published.totals.lock();
+        Some(owned.reported(totals?))
     }
 
     pub fn wait(&self, query: QueryId) -> Option<Wait> {
-        self.scheduler.lock().wait(query)
+        self.latest(&self.terms.get(query)?.published.wait, |scheduler| scheduler.wait(query))
     }
 
     pub fn queued(&self) -> usize {
-        self.scheduler.lock().queued()
+        self.latest(&self.published.queued, Scheduler::queued)
     }
 
     /// How long ago the scheduler began its last step. It is due to step at every tick.

@@ -490,7 +490,8 @@ impl Rounds {
         let own = self.engine.driver.terms.all().into_iter().map(|it| it.term.query);
         let ahead = seats::ahead(roll, self.id, &own.chain(scheduled).collect());
         let elsewhere = Elsewhere { seats: limit - usable, ahead, ..others };
-        self.seats = usable.max(self.engine.driver.share_limits(elsewhere));
+        let admitted = self.engine.driver.share_limits(elsewhere);
+        self.seats = admitted.map_or(self.seats, |admitted| usable.max(admitted));
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ use pivotwell_protocol::{
     Adaptation, AttemptId, Error, Failure, Order, QueryId, Report, Save, SqlState, Term, WorkerId,
 };
 use pivotwell_runtime::meter::thread_time;
-use pivotwell_scheduler::{Action, Event};
+use pivotwell_scheduler::{Action, Event, Scheduler};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::dispatch::{Dispatcher, Outbox, Outgoing};
@@ -162,7 +162,11 @@ impl Actor {
         let (queued, (collected, saving)) = (owned.term.epoch > 0, Default::default());
         self.clients.insert(query, Client { owned, deliveries, collected, queued, saving });
         self.step(event);
-        if self.driver.scheduler.lock().is_queued(query) {
+        let scheduler = self.driver.scheduler.lock();
+        self.publish(&scheduler, [query]);
+        let is_queued = scheduler.is_queued(query);
+        drop(scheduler);
+        if is_queued {
             self.set_queued(query, true);
         }
     }
@@ -177,6 +181,15 @@ impl Actor {
             self.step(Event::Stopped { query, error: self.driver.catalog.away() });
         }
         self.step(Event::Tick);
+        self.publish(&self.driver.scheduler.lock(), self.clients.keys().copied());
+    }
+
+    fn publish(&self, scheduler: &Scheduler, queries: impl IntoIterator<Item = QueryId>) {
+        for query in queries {
+            if let Some((client, totals)) = self.clients.get(&query).zip(scheduler.totals(query)) {
+                *client.owned.published.totals.lock() = Some(totals);
+            }
+        }
     }
 
     /// Steps `first` together with the reports that wait right behind it. Returns the message that
@@ -207,7 +220,16 @@ impl Actor {
 
     fn step_all(&mut self, events: impl IntoIterator<Item = Event>) {
         let (began, mut scheduler) = (thread_time(), self.driver.scheduler.lock());
-        let actions = scheduler.step_briefly(self.started.elapsed(), events);
+        let now = self.started.elapsed();
+        self.driver.published.begin_step(now);
+        let actions = scheduler.step_briefly(now, events);
+        // No client gets rows that its query's totals do not count yet.
+        let changed = actions.iter().filter_map(|action| match action {
+            Action::Release { query, .. } | Action::Save { query, .. } => Some(*query),
+            _ => None,
+        });
+        self.publish(&scheduler, changed);
+        self.driver.published.end_step();
         self.has_more_to_place = scheduler.has_more_to_place();
         MutexGuard::unlock_fair(scheduler);
         actions.into_iter().for_each(|action| self.carry_out(action));
@@ -276,6 +298,7 @@ impl Actor {
                     let epoch = is_own.then_some(client.owned.term.epoch);
                     let ended = self.driver.profile_cache.add(query, epoch, planner, trace);
                     client.owned.final_totals.get_or_init(|| totals);
+                    *client.owned.published.totals.lock() = None;
                     // It may have been ended for others, whom it must not keep waiting for its reader.
                     if let Err(error) = outcome.clone()
                         && error.state == SqlState::DISK_FULL

@@ -214,7 +214,7 @@ impl RunningQuery {
 
     pub fn totals(&self) -> Totals {
         let last = self.last.as_ref().map(|last| last.0);
-        last.or_else(|| self.driver.totals(self.owned.term.query)).unwrap_or_default()
+        last.unwrap_or_else(|| self.driver.last_totals(&self.owned))
     }
 
     /// The text of `EXPLAIN ANALYZE`, once the stream has ended.

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use super::deferred::DeferredJournal;
+use super::published::PublishedQuery;
 use crate::spool::Account;
 
 pub struct Owned {
@@ -27,6 +28,7 @@ pub struct Owned {
     pub program_bytes: OnceLock<Bytes>,
     /// Set if its lists of files are large.
     pub file_list_bytes: OnceLock<Bytes>,
+    pub(super) published: PublishedQuery,
     /// Set once the scheduler is done with it, which may be long before its client is.
     pub final_totals: OnceLock<Totals>,
     /// Of a write or an export: the rows in its files so far. Its scheduler counts only the files.
@@ -114,6 +116,7 @@ impl Terms {
             spooled,
             program_bytes,
             file_list_bytes: OnceLock::new(),
+            published: PublishedQuery::default(),
             final_totals,
             rows_written: Mutex::default(),
             hides_rows: AtomicBool::new(false),
