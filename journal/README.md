@@ -138,6 +138,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 |---|---|
 | [How is a ratio timed on a machine that drifts?](timing.md) | A query's variants run in turns, with a cluster for each lie. |
 | [How is a query's time measured?](query-costs.md) | By the wall clock at each change of step, and the processor's at most every 0.5 ms. |
+| [How is it known where a stage waits?](where-the-time-goes.md) | By a clock that runs at the free slots over the waiting attempts. |
 | [How do we compare with other engines honestly?](peers.md) | Each on its own loaded tables, with half of the new queries held out. [Earlier figures](earlier-benchmarks.md) flattered us. |
 | [How fast are we after narrow rows?](speed-after-narrow-rows.md) | 1.0 to 1.8 times the faster peer's time. One query has doubled. |
 | [Why was the build slow?](build-time.md) | Tree walks and async entry points were compiled again for each use. |
