@@ -44,6 +44,7 @@ use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Schedule
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 use pivotwell_transport::control::{self, Host, WorkerLink};
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::net::TcpListener;
 
@@ -65,6 +66,8 @@ pub const TIME_TO_RECORD: Duration = Duration::from_secs(45);
 /// Each coordinator numbers its workers from a base of its own, since journals hold their ids.
 const WORKER_ID_BITS: u32 = 20;
 const TICK: Duration = Duration::from_millis(50);
+const STEP_SECONDS: [f64; 12] =
+    [0.0001, 0.001, 0.003, 0.01, 0.02, 0.03, 0.05, 0.1, 0.3, 1.0, 3.0, 10.0];
 /// Results beyond this much, for all clients together, wait on disk.
 const SPOOL_MEMORY: Bytes = Bytes::mib(128);
 /// The planner recurses as deep as its plans are.
@@ -101,6 +104,7 @@ pub struct Driver {
     pub pivots: Labelled,
     /// The processor time of each step, for which all other queries wait.
     pub steps: Histogram,
+    pub events: Counter,
 }
 
 impl Driver {
@@ -131,7 +135,8 @@ impl Driver {
             mailbox,
             profile_cache: Arc::new(ProfileCache::new()),
             pivots: Labelled::default(),
-            steps: Histogram::new([0.0001, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0]),
+            steps: Histogram::new(STEP_SECONDS),
+            events: Counter::default(),
         };
         let actor = Actor::new(driver.clone());
         let thread = std::thread::Builder::new().name("scheduler".into()).stack_size(STACK_BYTES);

@@ -47,6 +47,7 @@ impl Metrics {
             "Processor time of the scheduler's steps",
             driver.steps.clone(),
         );
+        registry.register("scheduler_events", "Events that it has taken", driver.events.clone());
         macro_rules! register {
             ($($name:ident: $metric:expr, $help:literal;)*) => {{
                 $(let $name = $metric;

@@ -222,6 +222,7 @@ impl Actor {
         let (began, mut scheduler) = (thread_time(), self.driver.scheduler.lock());
         let now = self.started.elapsed();
         self.driver.published.begin_step(now);
+        let events = events.into_iter().inspect(|_| _ = self.driver.events.inc());
         let actions = scheduler.step_briefly(now, events);
         // No client gets rows that its query's totals do not count yet.
         let changed = actions.iter().filter_map(|action| match action {
