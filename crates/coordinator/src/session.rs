@@ -8,24 +8,21 @@ mod answer;
 mod apart;
 pub mod arrow_parameters;
 mod batch;
-mod cancel;
 mod changed_rows;
 mod clustering;
-mod copy_files;
-mod copy_out;
+mod commands;
+mod context;
 mod cursors;
 mod ddl;
-mod definitions;
 mod endless;
 mod engine;
-mod exports;
 mod gathering;
 mod history;
 mod host;
 mod interrupt;
 mod jobs;
-mod maintenance;
 mod merging;
+mod outcome;
 mod parameters;
 mod pg_catalog;
 mod plan_cache;
@@ -34,12 +31,14 @@ mod prepared;
 mod query;
 mod quotas;
 mod replacing;
+mod reports;
 mod request;
 mod resolver;
 mod resume;
 mod saved;
 mod script;
 mod search_path;
+mod sent;
 mod stale_catalog;
 mod statement;
 mod stored_limit;
@@ -48,8 +47,6 @@ mod temporary;
 mod threads;
 mod transaction;
 mod upload;
-mod utility;
-mod vacuum;
 mod variables;
 mod view_upgrade;
 mod views;
@@ -64,29 +61,33 @@ use parking_lot::Mutex;
 use pivotwell_catalog::Actor;
 use pivotwell_protocol::{Error, Identity, Result};
 
-pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
+pub use activity::{Activity, LatestQuery, SESSION_BITS, SessionRow, Signal, pid_prefix};
 use answer::text_schema;
 pub use answer::{Answer, Position, RestoredReaders, SavedAnswer, unread};
-pub use apart::{LatestQuery, Relation, ReturnedCheck};
+pub use apart::{Relation, ReturnedCheck};
 pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
 use clustering::is_rows_sorted;
-pub use copy_out::{CopyFormat, CopyOptions};
+use commands::maintenance::{self, INCOMPLETE_TABLES};
+use commands::{cancel, create_view, definitions, export, prepare, vacuum};
+use context::{Client, Context};
 use cursors::Cursor;
 use ddl::Ddl;
 pub use engine::Engine;
 pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
-use maintenance::{INCOMPLETE_TABLES, Maintenance};
+pub use outcome::{Done, Outcome, Release};
 pub use parameters::{Parameter, Value};
 use pg_catalog::Assignment;
-use prepared::Prepared;
 pub use prepared::{SavedQuery, duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
 pub use quotas::{Account, Amounts, Charge, GrowingCharge, SMALL_MESSAGE_BYTES, exceeded};
-pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
+pub use resume::{adopt, orphaned, remind};
 pub use saved::{CommitOutcome, SavedSession, may_have_taken_effect};
 use statement::Command;
 pub use statement::Statement;
+pub use statement::copy_out::{CopyFormat, CopyOptions};
+use statement::maintenance::Maintenance;
+use statement::prepared::Prepared;
 use temporary::TemporarySchema;
 pub use transaction::{Aside, Remains, lost_in_a_move, lost_transaction, needs_session_token};
 use transaction::{Provisional, Transaction};
@@ -98,6 +99,7 @@ use writes::Unrecorded;
 
 use crate::logins::Admission;
 use crate::memory::Meter;
+pub use crate::peers::TIME_TO_RETURN;
 use crate::storage::Proof;
 
 pub struct Session {
@@ -149,38 +151,6 @@ pub struct Session {
     prepared: HashMap<String, (Prepared, Charge)>,
     /// What the statement at hand has asked of `set_config`.
     assignments: Arc<Mutex<Vec<Assignment>>>,
-}
-
-pub enum Outcome {
-    Rows(Answer),
-    Done(Done),
-}
-
-#[derive(Default)]
-pub struct Done {
-    /// How PostgreSQL sums the statement up.
-    pub tag: String,
-    pub releases: Vec<Release>,
-    /// What its author should know, though it is no error.
-    pub notice: Option<Error>,
-    /// The rows of `RETURNING`. They become the outcome once the statement can no longer run again.
-    returned: Option<Box<Answer>>,
-}
-
-impl Done {
-    pub fn tagged(tag: String) -> Self {
-        Self { tag, ..Self::default() }
-    }
-}
-
-/// Something that the protocol holds for the client, and must now let go of.
-pub enum Release {
-    /// One prepared statement, or all.
-    Prepared(Option<String>),
-    /// One answer that is partly read, or all.
-    Answers(Option<String>),
-    /// Those that began after the savepoint of this number.
-    AnswersSince(u64),
 }
 
 pub struct Description {
@@ -246,6 +216,29 @@ impl Session {
         })
     }
 
+    fn context(&self) -> Context<'_> {
+        Context {
+            engine: &self.engine,
+            identity: &self.identity,
+            interrupt: &self.interrupt,
+            variables: &self.variables,
+            tables: self.tables(),
+            transaction: self.transaction_state(),
+            client: Client {
+                sends_arrow: self.sends_arrow,
+                is_movable: self.movable.is_some(),
+                // A gateway takes an open transaction along.
+                is_tied: !self.can_move_query() && (!self.tries_others || self.in_transaction()),
+            },
+            activity: &self.activity,
+            latest_query: &self.latest_query,
+            temporary_schema: &self.temporary_schema.name,
+            cursors: self.cursors.keys().collect(),
+            prepared: self.prepared.iter().map(|(name, (it, _))| (name, &it.query.text)).collect(),
+            assignments: &self.assignments,
+        }
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.identity
     }
@@ -299,18 +292,12 @@ impl Session {
     }
 
     pub async fn parse(&self, sql: &str) -> Result<Vec<Statement>> {
-        self.read(sql, false).await
+        self.context().parse(sql).await
     }
 
     /// Like [`Self::parse`], but each `?` is the next parameter.
     pub async fn parse_with_marks(&self, sql: &str) -> Result<Vec<Statement>> {
-        self.read(sql, true).await
-    }
-
-    async fn read(&self, sql: &str, marks: bool) -> Result<Vec<Statement>> {
-        // Until it has been parsed, nobody knows whether it holds a password.
-        self.activity.note_statement("");
-        self.interrupt.guard(planning::parse(&self.engine, &self.identity, sql, marks)).await
+        self.context().parse_text(sql, true).await
     }
 
     /// `declared` has a NULL for each parameter, with its type if the client gave one.
@@ -322,13 +309,13 @@ impl Session {
         self.activity.note_statement(&statement.text);
         self.check_usable(Some(statement))?;
         loop {
-            let proof = self.await_catalog(statement).await?;
+            let proof = self.context().await_catalog(statement).await?;
             let description = self.describe_by_catalog(statement, declared.clone()).await;
             if description.as_ref().is_err_and(is_rows_sorted) {
-                self.follow_sorted_rows().await?;
+                self.context().follow_sorted_rows().await?;
                 continue;
             }
-            let checked = self.check_catalog(statement, proof).await;
+            let checked = self.context().check_catalog(statement, proof).await;
             if checked != Err(pivotwell_catalog::unproven()) {
                 return checked.and(description);
             }
@@ -340,16 +327,17 @@ impl Session {
         statement: &Statement,
         declared: Vec<Parameter>,
     ) -> Result<Description> {
+        let context = self.context();
         if statement.has_rows() {
-            self.check_still_admin().await?;
+            context.check_still_admin().await?;
         }
         let (parameters, schema) = if statement.place().is_some() {
-            let (parameters, schema) = self.describe_bound(statement, declared).await?;
+            let (parameters, schema) = context.describe_bound(statement, declared).await?;
             (parameters, Some(schema))
         } else if matches!(statement.command, Command::Write { returns } if returns || !declared.is_empty())
         {
-            self.authorize(statement).await?;
-            let request = self.request(statement, declared);
+            context.authorize(statement).await?;
+            let request = context.request(statement, declared);
             self.interrupt.guard(request.describe_write()).await?
         } else {
             let or_text = |it: Parameter| Parameter {
@@ -366,7 +354,9 @@ impl Session {
             Command::Show(name) => Some(self.show(name.as_deref())?.schema().clone()),
             Command::Execute { name, arguments } => {
                 let Prepared { query, parameters, .. } = self.prepared_for(name, arguments)?;
-                Some(self.describe_bound(&query.clone().unlocated(), parameters.clone()).await?.1)
+                Some(
+                    context.describe_bound(&query.clone().unlocated(), parameters.clone()).await?.1,
+                )
             }
             Command::Fetch { name, .. } => Some(self.fetch(name, 0)?.schema().clone()),
             _ => schema,
@@ -437,7 +427,7 @@ impl Session {
     }
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
-        let proof = self.await_catalog(statement).await?;
+        let proof = self.context().await_catalog(statement).await?;
         let mut outcome = self.run_by_catalog(statement, parameters, proof).await;
         if outcome.is_ok() && statement.command.acts_at_once() {
             self.has_effects = true;
@@ -445,7 +435,7 @@ impl Session {
         } else if outcome.is_ok() && statement.is_transactional_write() {
             outcome = self.note_temporary_relations().and(outcome);
         }
-        let checked = self.check_catalog(statement, proof).await;
+        let checked = self.context().check_catalog(statement, proof).await;
         if let (Err(error), Ok(Outcome::Rows(answer))) = (&checked, &mut outcome) {
             answer.fail(error).await;
         }
@@ -462,11 +452,12 @@ impl Session {
         proof: Option<Proof>,
     ) -> Result<Outcome> {
         self.engine.logins.confirm(&self.identity, &mut self.admission).await?;
-        self.identity = self.authorize(statement).await?;
+        self.identity = self.context().authorize(statement).await?;
         self.engine.logins.latest().inspect(|it| self.engine.quotas.catch_up(it));
         self.enter(statement).await?;
+        let context = self.context();
         if !statement.command.is_for_everyone() {
-            self.tables().catalog().act_as(self.actor());
+            self.tables().catalog().act_as(context.actor());
         }
         let done = |tag: &str, releases| {
             Ok(Outcome::Done(Done { tag: tag.into(), releases, ..Done::default() }))
@@ -474,13 +465,15 @@ impl Session {
         let is_recoverable = self.resumable || self.can_move_query();
         let tag = match statement.command.clone() {
             Command::Query(_) => {
-                let answer = self.select(statement, &statement.text, parameters, is_recoverable);
+                let answer = context.select(statement, &statement.text, parameters, is_recoverable);
                 return answer.await.map(Outcome::Rows);
             }
             Command::CopyOut { query, options } => {
-                let answer = self.select(&query, &statement.text, parameters, is_recoverable).await;
+                let answer =
+                    context.select(&query, &statement.text, parameters, is_recoverable).await;
                 let mut answer = answer.map_err(|it| query.locate(it))?;
-                let carried = self.copies_out.then_some(()).ok_or_else(copy_out::other_protocol);
+                let carried =
+                    self.copies_out.then_some(()).ok_or_else(statement::copy_out::other_protocol);
                 if let Err(error) = options.check_columns(answer.schema()).and(carried) {
                     answer.fail(&error).await;
                     return Err(error);
@@ -489,16 +482,19 @@ impl Session {
             }
             Command::Execute { name, arguments } => {
                 let prepared = self.prepared_for(&name, &arguments)?;
-                let parameters = self.compute_arguments(prepared, &arguments, parameters).await?;
+                let parameters =
+                    prepare::compute_arguments(&context, prepared, &arguments, parameters).await?;
                 let query = prepared.query.clone().unlocated();
-                let answer = self.select(&query, &query.text, parameters, is_recoverable).await;
+                let answer = context.select(&query, &query.text, parameters, is_recoverable).await;
                 return answer.map(Outcome::Rows).map_err(|it| query.locate(it));
             }
             Command::Prepare { name, prepared } => self.prepare(name, *prepared).await?,
-            Command::CreateView(create) => self.create_view(*create).await?,
-            Command::Ddl(ddl) => return self.run_ddl(*ddl, self.actor()).await.map(Outcome::Done),
+            Command::CreateView(create) => create_view::run(&context, *create).await?,
+            Command::Ddl(ddl) => {
+                return self.run_ddl(*ddl, context.actor()).await.map(Outcome::Done);
+            }
             Command::Explain { analyze, .. } => {
-                return self.explain(statement, analyze, parameters).await.map(Outcome::Rows);
+                return context.explain(statement, analyze, parameters).await.map(Outcome::Rows);
             }
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             Command::Fetch { name, count, skip: false } => {
@@ -509,7 +505,7 @@ impl Session {
                 self.check_declare(&name, hold)?;
                 let _charge = self.charge_cursor(name.len())?;
                 let answer =
-                    self.select(statement, &statement.text, parameters, self.can_move_query());
+                    context.select(statement, &statement.text, parameters, self.can_move_query());
                 let mut answer = answer.await?;
                 answer.tie_to(self.origin());
                 self.cursors_declared += 1;
@@ -526,32 +522,35 @@ impl Session {
                 let tag = if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" };
                 return done(tag, vec![Release::Answers(name)]);
             }
-            Command::Write { .. } => {
+            Command::Write { .. } | Command::Load(_) | Command::AlterColumns => {
                 return self.write(statement, parameters).await.map(Outcome::Done);
             }
-            Command::Cancel(query) => self.cancel(query).await?,
-            Command::Load(_) => &self.load(statement).await?,
-            Command::Export(export) => &self.export(statement, *export, proof).await?,
+            Command::Cancel(query) => cancel::run(&context, query).await?,
+
+            Command::Export(export) => {
+                let publication = self.publication();
+                &export::run(&self.context(), statement, *export, proof, publication).await?
+            }
             Command::Maintenance(Maintenance::Retire { worker, retiring }) => {
-                self.retire(worker, retiring).await?
+                maintenance::retire(&context, worker, retiring).await?
             }
             Command::Maintenance(Maintenance::AcceptCatalog) => {
-                return self.accept_catalog().await.map(Outcome::Rows);
+                return maintenance::accept_catalog(&context).await.map(Outcome::Rows);
             }
             Command::Maintenance(Maintenance::RecoverCatalog) => {
-                return self.recover_catalog().await.map(Outcome::Rows);
+                return maintenance::recover_catalog(&context).await.map(Outcome::Rows);
             }
-            Command::CreateExternal => self.create_external(statement).await?,
-            Command::AlterColumns => {
-                self.write(statement, Vec::new()).await.map(|_| "ALTER TABLE")?
+            Command::CreateExternal => definitions::create_external(&context, statement).await?,
+
+            Command::SetStatistics => definitions::set_statistics(&context, statement).await?,
+            Command::Vacuum(vacuum) => {
+                return vacuum::run(&context, vacuum).await.map(Outcome::Done);
             }
-            Command::SetStatistics => self.set_statistics(statement).await?,
-            Command::Vacuum(vacuum) => return self.vacuum(vacuum).await.map(Outcome::Done),
-            Command::Analyze => self.analyze(statement).await?,
+            Command::Analyze => definitions::analyze(&context, statement).await?,
             Command::Set { name, value, local } => {
                 if name.eq_ignore_ascii_case(ROLE) && value.as_ref().is_some_and(|it| it != "none")
                 {
-                    self.principal(Actor { role: value.clone(), ..self.actor() }).await?;
+                    context.principal(Actor { role: value.clone(), ..context.actor() }).await?;
                 }
                 self.set_by_statement(&name, value, local)?
             }
@@ -623,13 +622,5 @@ impl Session {
             self.set(HAS_TEMPORARY, Some(if has_any { "on" } else { "off" }.into()), false)?;
         }
         Ok(())
-    }
-
-    /// Runs `work` on a planning thread, for as long as the statement is not interrupted.
-    async fn off_thread<T: Send + 'static>(
-        &self,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        self.interrupt.guard(self.engine.threads.run(work)).await
     }
 }

@@ -2,23 +2,18 @@
 //!
 //! Rights are looked up for each statement, so a change to them holds for open sessions too.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::execution::SessionState;
 use pivotwell_catalog::Actor;
-use pivotwell_dialect::to_error;
 use pivotwell_protocol::{Identity, Result};
 
-use super::copy_files::LoadSource;
+use super::context::Context;
 use super::statement::Command;
-use super::{Engine, Session, Statement};
+use super::statement::copy_files::LoadSource;
+use super::{Engine, Statement};
 use crate::clock;
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
-
-/// The table functions that read nothing.
-const GENERATORS: [&str; 4] = ["generate_series", "range", "unnest", "freight"];
 
 /// Who may run a statement.
 #[derive(PartialEq)]
@@ -78,21 +73,12 @@ impl Command {
     }
 }
 
-impl Session {
-    pub(super) fn actor(&self) -> Actor {
-        self.variables.actor(&self.identity, &self.temporary_schema.name)
-    }
-
-    /// For a deed that is checked by what has committed, which may lack the session's temporary tables.
-    pub(super) fn administrator(&self) -> Actor {
-        Actor { has_temporary_relations: false, ..self.actor() }
-    }
-
+impl Context<'_> {
     /// Returns the user as they are now.
     pub(super) async fn authorize(&self, statement: &Statement) -> Result<Identity> {
         let identity = match statement.command {
             Command::Fetch { .. } => self.interrupt.guard(self.identity_of_a_reader()).await?,
-            _ => self.engine.logins.current(&self.identity).await?,
+            _ => self.engine.logins.current(self.identity).await?,
         };
         if let Some(deed) = statement.command.administrators_deed() {
             match self.actor() {
@@ -103,20 +89,11 @@ impl Session {
         Ok(identity)
     }
 
-    /// Fails if the user may not act as the role that `actor` has set.
-    pub(super) async fn principal(&self, actor: Actor) -> Result<pivotwell_catalog::Principal> {
-        let catalog = self.tables().catalog().clone();
-        self.off_thread(async move {
-            catalog.refresh().and_then(|()| catalog.directory()?.principal(&actor))
-        })
-        .await
-    }
-
     /// One who reads on from a cursor waits for the catalog as long as its query would.
     async fn identity_of_a_reader(&self) -> Result<Identity> {
         let trying = async {
             loop {
-                match self.engine.logins.current(&self.identity).await {
+                match self.engine.logins.current(self.identity).await {
                     Err(error) if error.is_catalog_away() => clock::sleep(BETWEEN_TRIES).await,
                     outcome => return outcome,
                 }
@@ -140,17 +117,4 @@ impl Engine {
             async move { catalog.refresh().and_then(|()| catalog.directory()?.principal(&actor)) };
         self.threads.run(asking).await?.require_admin(deed)
     }
-}
-
-/// Tells the system tables whose rows to show, and takes away the functions that read files.
-pub fn confine(mut state: SessionState, reader: &Identity) -> Result<SessionState> {
-    state.config_mut().set_extension(Arc::new(reader.clone()));
-    if !reader.admin {
-        let names =
-            state.table_functions().keys().filter(|name| !GENERATORS.contains(&name.as_str()));
-        for name in names.cloned().collect::<Vec<_>>() {
-            state.deregister_udtf(&name).map_err(to_error)?;
-        }
-    }
-    Ok(state)
 }

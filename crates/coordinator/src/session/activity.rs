@@ -14,7 +14,6 @@ use pivotwell_protocol::{Error, Identity, Owner, QueryId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
-use super::Engine;
 use super::interrupt::{Interrupt, WeakInterrupt};
 
 /// The low bits of a process id count a coordinator's sessions. The others say whose they are.
@@ -294,17 +293,27 @@ fn for_good(reason: &Error) -> Error {
     }
 }
 
-impl Engine {
+impl Sessions {
     /// The sessions of all coordinators that `reader` may see.
-    pub(super) fn activity(&self, reader: &Identity) -> Vec<SessionRow> {
-        let all = self.sessions.rows().into_iter().chain(self.peers.sessions());
+    pub(super) fn visible_to(
+        &self,
+        reader: &Identity,
+        elsewhere: Vec<SessionRow>,
+    ) -> Vec<SessionRow> {
+        let all = self.rows().into_iter().chain(elsewhere);
         all.filter(|row| reader.may_see(&row.user)).collect()
     }
 
     /// Says whether there is such a session. Only an administrator may signal another user's.
-    pub(super) fn signal(&self, sender: &Identity, pid: i32, kind: SignalKind) -> Result<bool> {
-        let own = self.sessions.open.lock().0.get(&pid).and_then(Weak::upgrade).map(|it| it.row());
-        let found = own.or_else(|| self.peers.sessions().into_iter().find(|row| row.pid == pid));
+    pub(super) fn signal(
+        &self,
+        sender: &Identity,
+        pid: i32,
+        kind: SignalKind,
+        elsewhere: Vec<SessionRow>,
+    ) -> Result<bool> {
+        let own = self.open.lock().0.get(&pid).and_then(Weak::upgrade).map(|it| it.row());
+        let found = own.or_else(|| elsewhere.into_iter().find(|row| row.pid == pid));
         let Some(row) = found else { return Ok(false) };
         if !sender.may_see(&row.user) {
             let deed =
@@ -315,9 +324,23 @@ impl Engine {
         }
         tracing::info!(pid, ?kind, user = sender.name, "a session was signalled");
         let signal = Signal::new(pid, kind, None);
-        if !self.sessions.deliver(&signal) {
-            self.sessions.send(signal);
+        if !self.deliver(&signal) {
+            self.send(signal);
         }
         Ok(true)
+    }
+}
+
+/// The last query that a statement has sent to the cluster. Clones share it.
+#[derive(Clone, Default)]
+pub struct LatestQuery(Arc<Mutex<Option<QueryId>>>);
+
+impl LatestQuery {
+    pub fn get(&self) -> Option<QueryId> {
+        *self.0.lock()
+    }
+
+    pub fn set(&self, query: QueryId) {
+        *self.0.lock() = Some(query);
     }
 }

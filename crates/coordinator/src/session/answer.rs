@@ -17,8 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 pub use self::saved::{Position, RestoredReaders, SavedAnswer};
-use super::history::{Record, abandoned};
-use super::planning::LateRecord;
+use super::history::{LateRecord, Record, abandoned};
 use super::transaction::Origin;
 use super::{Charge, CopyOptions, Interrupt, exceeded};
 use crate::driver::{Receipts, RunningQuery};

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use pivotwell_catalog::{Layout, RelationKind};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
@@ -15,15 +14,11 @@ use pivotwell_sql::system::SYSTEM;
 use pivotwell_sql::tables::Tables;
 
 use super::variables::Variables;
-use super::{Answer, ArrowNumeric, Engine, Interrupt, Outcome, Session, planning};
+use super::{Answer, ArrowNumeric, Engine, Interrupt, LatestQuery, Outcome, Session, planning};
 
 /// Refuses rows of `RETURNING` that could not be sent. Its first batch is empty, and shows the columns.
 pub type ReturnedCheck =
     Box<dyn Fn(RecordBatch, ArrowNumeric) -> BoxFuture<'static, Result<()>> + Send + Sync>;
-
-/// The last query that a statement has sent to the cluster. Clones share it.
-#[derive(Clone, Default)]
-pub struct LatestQuery(Arc<Mutex<Option<QueryId>>>);
 
 /// What one user may see of the catalog.
 pub struct Listing {
@@ -41,16 +36,6 @@ pub struct Relation {
     pub primary_key: Vec<usize>,
     /// If it was given one.
     pub key_name: Option<String>,
-}
-
-impl LatestQuery {
-    pub fn get(&self) -> Option<QueryId> {
-        *self.0.lock()
-    }
-
-    pub fn set(&self, query: QueryId) {
-        *self.0.lock() = Some(query);
-    }
 }
 
 impl Session {

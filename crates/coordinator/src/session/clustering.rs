@@ -17,7 +17,8 @@ use pivotwell_snapshot::{FilePiece, FileTree, RowSet, RowsByFile};
 use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedRwLockReadGuard;
 
-use super::{Engine, Interrupt, Session};
+use super::context::Context;
+use super::{Engine, Interrupt};
 
 /// A sort that deletes have overtaken so often makes those of its own coordinator wait.
 const TRIES_BEFORE_LOCKING: usize = 3;
@@ -124,18 +125,13 @@ impl Engine {
     }
 }
 
-impl Session {
+impl Context<'_> {
     /// Waits while a sort of a table that the transaction deletes from is about to commit.
     pub(super) async fn lock_for_deletes(&self) -> Result<Vec<OwnedRwLockReadGuard<()>>> {
         let locks = BTreeMap::from_iter(self.engine.compactions.delete_locks.lock().clone());
         let mut guards = Vec::new();
         for (table, lock) in locks {
-            if self
-                .tables()
-                .catalog()
-                .written()
-                .get(&table)
-                .is_some_and(|it| !it.deleted.is_empty())
+            if self.tables.catalog().written().get(&table).is_some_and(|it| !it.deleted.is_empty())
             {
                 guards.push(self.interrupt.guard(async { Ok(lock.read_owned().await) }).await?);
             }
@@ -145,7 +141,7 @@ impl Session {
 
     /// Has the transaction's deletes name their rows by where sorts have moved them.
     pub(super) async fn follow_sorted_rows(&self) -> Result<()> {
-        let catalog = self.tables().catalog();
+        let catalog = self.tables.catalog();
         for table in catalog.tables() {
             let [_, mut rows] = catalog.written_to(&table).unwrap_or_default().deleted_by_origin();
             while !rows.is_empty() {

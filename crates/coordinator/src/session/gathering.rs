@@ -6,75 +6,25 @@
 //!
 //! A group commits whole or not at all. If it does not, each member runs again alone, and so gets only its own error.
 
-use std::collections::hash_map::{Entry, HashMap};
+mod queues;
+
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 
-use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use parking_lot::Mutex;
-use pivotwell_catalog::{
-    AsOf, Author, Catalog, Change, Layout, Scope, Table, is_conflict, not_gathered,
-};
+use pivotwell_catalog::{AsOf, Author, Change, Layout, Scope, Table, is_conflict, not_gathered};
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 use tokio::sync::oneshot;
 
+use self::queues::Member;
+pub use self::queues::{ComputedRows, Gathering, MOST_INSERT_BYTES};
+use super::context::Context;
 use super::writes::{Staged, Writing};
-use super::{Engine, Interrupt, Session};
+use super::{Engine, Interrupt};
 use crate::storage::lost_file;
 
-/// With fewer statements writing at once, each writes its own file, and has its own profile.
-const LEAST_WRITERS: usize = 5;
-/// Of one insert, in memory. A larger one is worth a file of its own.
-pub(super) const MOST_INSERT_BYTES: usize = 1 << 20;
-/// The rows of a group travel in its query's program.
-const MOST_GROUP_BYTES: usize = 16 << 20;
-
-#[derive(Default)]
-pub struct Gathering {
-    /// Each statement that writes and commits by itself holds a clone.
-    writers: Arc<()>,
-    /// By table. A table has an entry while a task serves it. Each member is a session's, which bounds it.
-    queues: Mutex<HashMap<i64, Vec<Member>>>,
-}
-
-/// The rows of an insert that has written no file.
-pub(super) struct ComputedRows {
-    pub table: Arc<Table>,
-    pub layout: Layout,
-    pub rows: RecordBatch,
-}
-
-struct Member {
-    rows: RecordBatch,
-    user: String,
-    transaction: (Catalog, Option<Author>, Option<Term>),
-    /// Set by whoever is first: its session to withdraw it, or the task to commit it.
-    is_decided: Arc<AtomicBool>,
-    outcome: oneshot::Sender<Result<()>>,
-}
-
-impl Gathering {
-    /// A statement counts as writing while it holds the first value. The second says whether to gather it.
-    pub(super) fn count_writer(&self) -> (Arc<()>, bool) {
-        (self.writers.clone(), Arc::strong_count(&self.writers) > LEAST_WRITERS)
-    }
-
-    /// With none left, the table's task must end.
-    fn next_group(&self, table: i64) -> Option<Vec<Member>> {
-        let (mut queues, mut bytes) = (self.queues.lock(), 0);
-        let mut group = queues.remove(&table).filter(|waiting| !waiting.is_empty())?;
-        let fitting = group.iter().take_while(|member| {
-            bytes += member.rows.get_array_memory_size();
-            bytes <= MOST_GROUP_BYTES
-        });
-        let count = fitting.count().max(1);
-        queues.insert(table, group.split_off(count));
-        Some(group)
-    }
-}
-
-impl Session {
+impl Context<'_> {
     /// Commits a transaction whose one statement has these `computed` rows.
     pub(super) async fn commit_gathered(
         &self,
@@ -85,7 +35,7 @@ impl Session {
         let ComputedRows { table, layout, rows } = computed;
         let ((outcome, mut ended), is_decided) = (oneshot::channel(), Arc::<AtomicBool>::default());
         let (user, transaction) =
-            (self.identity.name.clone(), (self.tables().catalog().clone(), author, term));
+            (self.identity.name.clone(), (self.tables.catalog().clone(), author, term));
         let member = Member { rows, user, transaction, is_decided: is_decided.clone(), outcome };
         match self.engine.gathering.queues.lock().entry(table.id) {
             Entry::Occupied(queue) => queue.into_mut().push(member),

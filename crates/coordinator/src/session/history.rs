@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use pivotwell_catalog::{QueryChange, WholeRead};
 use pivotwell_protocol::{Error, Owner, QueryId, Result, Rows, SqlState, Term, Totals};
 use tokio::sync::oneshot;
@@ -16,6 +17,12 @@ use crate::driver::{Owned, TIME_TO_RECORD};
 const TIME_TO_RECORD_ERROR: Duration = Duration::from_secs(3);
 /// The history is read a thousand rows at a time, so each must be small.
 const LONGEST_TEXT_BYTES: usize = 64 << 10;
+
+/// The user and the application that the history shows.
+pub(super) const AUTHOR: &str = "pivotwell";
+
+/// Where a query that runs in a sandbox leaves its row in the history, once it has one.
+pub type LateRecord = Arc<Mutex<Option<Record>>>;
 
 /// Ends exactly once. One that is dropped before then ends as cancelled.
 pub struct Record {

@@ -6,21 +6,13 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
-use bytes::Bytes;
-use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_catalog::{Layout, TableDefinition};
-use pivotwell_protocol::Result;
 use pivotwell_sql::tables::Modifying;
-use pivotwell_sql::tables::remote::{Changes, Question, SentQuery};
-use serde::de::Error as _;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use pivotwell_sql::tables::remote::{Changes, SentQuery};
+use serde::{Deserialize, Serialize};
 
-use super::activity::SignalKind;
-use super::pg_catalog::{Assignment, Viewer};
+use super::pg_catalog::Viewer;
 use super::{Parameter, Statement};
 
 #[derive(Serialize, Deserialize)]
@@ -73,31 +65,6 @@ pub struct Inputs {
     pub viewer: Viewer,
 }
 
-#[derive(Serialize, Deserialize)]
-pub enum Report {
-    /// Answered with a `Reply`.
-    Tables(Question),
-    /// Answered with the name and the text of each of the session's prepared statements.
-    Prepared,
-    /// Answered with the rows of `pg_stat_activity`.
-    Activity,
-    /// Answered with `Result<bool>`: whether there is such a session.
-    Signal {
-        pid: i32,
-        kind: SignalKind,
-    },
-    /// The planning of [`Task::Run`] is over.
-    Running {
-        schema: SentSchema,
-        assignments: Vec<Assignment>,
-    },
-    Rows(SentBatch),
-    Done {
-        encoded: Result<Bytes>,
-        assignments: Vec<Assignment>,
-    },
-}
-
 #[derive(Default, Serialize, Deserialize)]
 pub struct SentWrite {
     /// The table to make. Otherwise the rows are appended.
@@ -124,47 +91,4 @@ pub struct NewTable {
     pub keeps_copies: bool,
     /// Set by `ALTER TABLE`: the id of the table that it refills, and what the directory must follow.
     pub alters: Option<(i64, Vec<pivotwell_catalog::DirectoryChange>)>,
-}
-
-/// As a schema of one field.
-#[derive(Serialize, Deserialize)]
-pub struct SentType(SentSchema);
-
-impl From<DataType> for SentType {
-    fn from(data_type: DataType) -> Self {
-        Self(SentSchema(Arc::new(Schema::new(vec![Field::new("", data_type, true)]))))
-    }
-}
-
-impl From<SentType> for DataType {
-    fn from(SentType(SentSchema(schema)): SentType) -> Self {
-        schema.fields().first().map_or(Self::Null, |field| field.data_type().clone())
-    }
-}
-
-/// For `#[serde(with)]`.
-pub mod optional_type {
-    use super::*;
-
-    pub fn serialize<S: Serializer>(it: &Option<DataType>, to: S) -> Result<S::Ok, S::Error> {
-        it.clone().map(SentType::from).serialize(to)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<DataType>, D::Error> {
-        Ok(Option::<SentType>::deserialize(from)?.map(DataType::from))
-    }
-}
-
-/// For `#[serde(with)]`: a name travels as it is written.
-pub mod object_name {
-    use super::*;
-
-    pub fn serialize<S: Serializer>(name: &ast::ObjectName, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_str(name)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ast::ObjectName, D::Error> {
-        let parser = Parser::new(&GenericDialect).try_with_sql(&String::deserialize(from)?);
-        parser.and_then(|mut it| it.parse_object_name(false)).map_err(D::Error::custom)
-    }
 }

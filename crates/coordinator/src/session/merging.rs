@@ -2,33 +2,29 @@
 //!
 //! A compaction is a write like any other, whose commit also takes the old files out of the manifest, and
 //! carries over the deletes that were made meanwhile. Of two that take the same file, one fails.
-//!
-//! A long transaction merges its own files, since each of its queries and checks of keys reads them all.
 
-use std::collections::{HashMap, HashSet};
+mod compactions;
+
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use pivotwell_catalog::{Change, Layout, Manifest, Scope, Table};
 use pivotwell_planner::query::Filing;
 use pivotwell_protocol::{FileId, Result};
 use pivotwell_snapshot::TableSnapshot;
 use pivotwell_sql::tables::Tables;
 
-use super::history::Record;
+pub use self::compactions::Compactions;
+use super::history::{AUTHOR, Record};
 use super::writes::{Staged, Writer, Writing};
-use super::{Engine, Interrupt, Session};
+use super::{Engine, Interrupt};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// Each is one task.
 const COMPACTIONS_AT_ONCE: usize = 8;
-/// A transaction with fewer small files leaves them to be merged after its commit.
-const OWN_FILES_WORTH_A_MERGE: usize = 32;
-/// The user and the application that the history shows.
-pub(super) const AUTHOR: &str = "pivotwell";
 
 /// Files of one table, whose live rows are to be written again.
 pub(super) struct Merge {
@@ -37,15 +33,6 @@ pub(super) struct Merge {
     pub files: Vec<FileId>,
     /// Whether the rows are sorted by the table's `CLUSTER BY`. Otherwise they keep their order, in one file.
     pub sorts: bool,
-}
-
-/// Keeps this coordinator's compactions from spoiling a long sort. No answer depends on it.
-#[derive(Default)]
-pub struct Compactions {
-    /// The files that a background compaction has chosen.
-    claimed: Mutex<HashSet<FileId>>,
-    /// By table: commits of deletes share it, and a sort that they keep overtaking takes it whole.
-    pub(super) delete_locks: Mutex<HashMap<i64, Arc<tokio::sync::RwLock<()>>>>,
 }
 
 /// Gives the groups of a table's files that are each to be written again together.
@@ -145,7 +132,7 @@ impl Engine {
     }
 
     /// Adds it to the transaction that has these `tables`. Also returns the old files, as it has read them.
-    async fn stage_merge(
+    pub(super) async fn stage_merge(
         self: &Arc<Self>,
         tables: Tables,
         Merge { table, layout, files, sorts }: Merge,
@@ -189,35 +176,5 @@ impl Engine {
         let record = Record::begin(self, AUTHOR, AUTHOR, text, false).await?;
         let (engine, settings) = (self.clone(), Default::default());
         Ok(Writer { engine, tables, record, user: AUTHOR.into(), settings, interrupt, limit: None })
-    }
-}
-
-impl Session {
-    /// Of those that the open transaction has added to `table`. If it fails, they stay as they are.
-    pub(super) async fn merge_own_files(&mut self, table: Arc<Table>) -> Result<()> {
-        if self.transaction.as_ref().is_none_or(|it| it.writes.len() < OWN_FILES_WORTH_A_MERGE) {
-            return Ok(());
-        }
-        let (tables, catalog) = (self.tables().clone(), self.tables().catalog().clone());
-        let own = catalog.written_to(&table).unwrap_or_default().files;
-        let sizes = own
-            .iter()
-            .filter_map(|it| Some((it.file.stored.as_ref()?.id, it.rows(), it.file.size)));
-        let merged = pivotwell_replication::last_to_merge(&Vec::from_iter(sizes));
-        if merged.len() < OWN_FILES_WORTH_A_MERGE {
-            return Ok(());
-        }
-        let describing = async move {
-            let layout = catalog.layout(&table)?.unwrap_or_default();
-            Ok(Merge { table, layout, files: merged, sorts: false })
-        };
-        let merge = self.off_thread(describing).await?;
-        let (Staged { write, unrecorded, .. }, _) =
-            self.engine.stage_merge(tables, merge, self.interrupt.clone()).await?;
-        if let Some(transaction) = &mut self.transaction {
-            transaction.writes.extend(write);
-            transaction.release_merged_writes();
-        }
-        unrecorded.record(None).await
     }
 }

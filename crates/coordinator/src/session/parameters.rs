@@ -30,7 +30,7 @@ pub use self::modifiers::mark_open_modifiers;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parameter {
     /// `None` leaves the type to the query.
-    #[serde(with = "super::jobs::optional_type")]
+    #[serde(with = "super::sent::optional_type")]
     pub data_type: Option<DataType>,
     /// Which type of text it is, or its items are. Without one, a text takes the type of what it meets.
     pub text_type: Option<BaseType>,

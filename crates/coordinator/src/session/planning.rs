@@ -20,9 +20,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Parameter;
 use super::answer::Source;
-use super::history::{Record, abandoned};
-use super::jobs::{Inputs, Job, NewTable, Report, SentWrite, Task};
+use super::history::{LateRecord, Record, abandoned};
+use super::jobs::{Inputs, Job, NewTable, SentWrite, Task};
 use super::pg_catalog::Assignment;
+use super::reports::Report;
 use super::statement::{Command, Place};
 use super::transaction::Snapshot;
 use super::writes::Writing;
@@ -51,9 +52,6 @@ pub struct Planning {
     /// See [`Record::whole_read`].
     pub whole_read: Arc<OnceLock<WholeRead>>,
 }
-
-/// Where a query that runs in a sandbox leaves its row in the history, once it has one.
-pub type LateRecord = Arc<Mutex<Option<Record>>>;
 
 struct Conversation {
     engine: Arc<Engine>,
@@ -475,10 +473,18 @@ impl Conversation {
                     channel.send(&self.tables.answer(question, sent, link).await)?;
                 }
                 (Report::Prepared, _) => channel.send(&self.planning()?.prepared)?,
-                (Report::Activity, _) => channel.send(&self.engine.activity(self.identity()?))?,
+                (Report::Activity, _) => {
+                    let Engine { sessions, peers, .. } = &*self.engine;
+                    channel.send(&sessions.visible_to(self.identity()?, peers.sessions()))?
+                }
                 (Report::Signal { pid, kind }, _) => {
                     channel.send(&match self.occupant.executes() {
-                        true => self.engine.signal(self.identity()?, pid, kind),
+                        true => self.engine.sessions.signal(
+                            self.identity()?,
+                            pid,
+                            kind,
+                            self.engine.peers.sessions(),
+                        ),
                         false => Err(Error::unsupported(
                             "signalling a session in a query that reads a table",
                         )),

@@ -1,7 +1,6 @@
 //! Running, describing and explaining queries. Each that is meant for the cluster gets its row in
 //! the history before it is planned, so one that fails or is cancelled there has a row too.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
@@ -9,21 +8,14 @@ use arrow::datatypes::SchemaRef;
 use pivotwell_protocol::{Error, Result, Totals};
 
 use super::answer::{Source, Verb};
-use super::history::Record;
-use super::jobs::Inputs;
-use super::pg_catalog::Viewer;
-use super::planning::{LateRecord, Planning};
+use super::context::Context;
+use super::history::{LateRecord, Record};
 use super::statement::Place;
-use super::{Answer, ArrowNumeric, Parameter, Session, Statement};
+use super::{Answer, Parameter, Statement};
 
 pub const PLAN_COLUMN: &str = "QUERY PLAN";
 
-tokio::task_local! {
-    /// Replaces the client's application in the history, for a query that the client did not send.
-    pub(super) static APPLICATION: &'static str;
-}
-
-impl Session {
+impl Context<'_> {
     /// The history shows it under `text`.
     pub(super) async fn query(
         &self,
@@ -121,7 +113,7 @@ impl Session {
         let analysis = self.interrupt.guard(draining).await;
         let Some(record) = record.or_else(|| source.take_record()) else { return analysis };
         let recorded =
-            record.end_answer(source.stop(), analysis.as_ref().err(), Some(&self.interrupt)).await;
+            record.end_answer(source.stop(), analysis.as_ref().err(), Some(self.interrupt)).await;
         analysis.and_then(|analysis| recorded.map(|()| analysis))
     }
 
@@ -132,8 +124,7 @@ impl Session {
         parameters: Vec<Parameter>,
         recoverable: bool,
     ) -> Result<(SchemaRef, Source, Option<Record>)> {
-        // A gateway takes an open transaction along.
-        let is_tied = !self.can_move_query() && (!self.tries_others || self.in_transaction());
+        let is_tied = self.client.is_tied;
         if recoverable && !is_tied && statement.place() == Some(Place::Cluster) {
             self.engine.peers.check_fitness()?;
         }
@@ -172,65 +163,5 @@ impl Session {
             self.engine.catalog().note_read(record.owned.term);
         }
         Ok(Some(record))
-    }
-
-    pub(super) async fn begin_record(&self, text: &str, recoverable: bool) -> Result<Record> {
-        let application =
-            APPLICATION.try_with(|it| *it).unwrap_or(self.variables.application_name());
-        let record =
-            Record::begin(&self.engine, application, &self.identity, text, recoverable).await?;
-        if recoverable && self.movable.is_some() {
-            record.owned.journal.begin();
-        }
-        self.latest_query.set(record.id);
-        self.activity.note_query(record.id);
-        // From the record's beginning on, the driver tells files that were given up from lost ones.
-        if let Err(error) = self.check_writes_open().await {
-            let _ = record.end(Totals::default(), Some(&error)).await;
-            return Err(error);
-        }
-        Ok(record)
-    }
-
-    pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Planning {
-        self.request_showing(statement, parameters, false)
-    }
-
-    /// An Arrow column has one scale, so its client gains nothing from plain `numeric`s unless it takes their text.
-    fn request_for_client(&self, statement: &Statement, parameters: Vec<Parameter>) -> Planning {
-        let shows_zeros =
-            !self.sends_arrow || matches!(self.variables.arrow_numeric, ArrowNumeric::Exact);
-        self.request_showing(statement, parameters, shows_zeros)
-    }
-
-    pub(super) fn request_showing(
-        &self,
-        statement: &Statement,
-        parameters: Vec<Parameter>,
-        shows_zeros: bool,
-    ) -> Planning {
-        let prepared =
-            self.prepared.iter().map(|(name, (it, _))| (name.clone(), it.query.text.clone()));
-        let viewer = Viewer {
-            identity: self.identity.clone(),
-            pid: self.activity.pid,
-            temporary_schema: self.temporary_schema.name.clone(),
-            variables: self.variables.clone(),
-            cursors: self.cursors.keys().cloned().collect(),
-            times: self.start_times(),
-            shows_zeros,
-            promised_views: self.snapshot().map(|snapshot| snapshot.views()),
-            assignments: Arc::default(),
-        };
-        Planning {
-            engine: self.engine.clone(),
-            tables: self.tables().clone(),
-            inputs: Arc::new(Inputs { statement: statement.clone(), parameters, viewer }),
-            prepared: prepared.collect(),
-            assignments: self.assignments.clone(),
-            snapshot: self.snapshot(),
-            listings: self.listings(),
-            whole_read: Arc::default(),
-        }
     }
 }

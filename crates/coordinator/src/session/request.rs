@@ -22,18 +22,18 @@ use pivotwell_catalog::{FullNames, Principal, Reads, RelationKind, RoleId, confl
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
 use pivotwell_dialect::{self as dialect, BaseType, SealedViews, SqlType, UsedRelations, to_error};
 use pivotwell_executor::compile::run_locally;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_runtime::numerics::Rounding;
 use pivotwell_sql::lower::{Lowered, lower};
 
 pub use self::any_keys::marker_of;
 use super::host::Host;
-use super::jobs::Report;
 use super::parameters::{self, Destination, Parameter, Purpose};
 use super::pg_catalog::{self, SET_CONFIG, Viewer};
+use super::reports::Report;
 use super::resolver::Resolver;
 use super::statement::{Place, Statement, as_statement};
-use super::{access, views};
+use super::views;
 use crate::pg_types::with_utc_offset;
 
 /// How often a statement is planned at most, if each time its files turn out to have more columns.
@@ -41,6 +41,9 @@ const MOST_PLANS: usize = 32;
 
 /// How often its names are resolved at most, if each time they change before its tables are pinned.
 const MOST_RESOLUTIONS: usize = 1000;
+
+/// The table functions that read nothing.
+const GENERATORS: [&str; 4] = ["generate_series", "range", "unnest", "freight"];
 
 /// A query, with all that planning needs of its session.
 pub struct Request {
@@ -266,7 +269,7 @@ impl Request {
         let (Resolved { query, views, named, full_names }, state) =
             self.resolve_and_pin(&written)?;
         self.views.extend(views.view_names());
-        let mut state = access::confine(state, &self.viewer.identity)?;
+        let mut state = confine(state, &self.viewer.identity)?;
         pg_catalog::provide(&mut state, named, &self.host, &self.viewer).await?;
         if self.is_for_workers() && state.scalar_functions().contains_key(SET_CONFIG) {
             return Err(Error::unsupported("set_config inside a query that workers run")
@@ -416,4 +419,17 @@ impl Request {
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Planned { state, plan, schema, roundings })
     }
+}
+
+/// Tells the system tables whose rows to show, and takes away the functions that read files.
+fn confine(mut state: SessionState, reader: &Identity) -> Result<SessionState> {
+    state.config_mut().set_extension(Arc::new(reader.clone()));
+    if !reader.admin {
+        let names =
+            state.table_functions().keys().filter(|name| !GENERATORS.contains(&name.as_str()));
+        for name in names.cloned().collect::<Vec<_>>() {
+            state.deregister_udtf(&name).map_err(to_error)?;
+        }
+    }
+    Ok(state)
 }

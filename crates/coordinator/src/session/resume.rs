@@ -5,7 +5,6 @@
 //! that its work goes on and its workers keep what they hold.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::datatypes::Schema;
 use futures::StreamExt;
@@ -16,14 +15,12 @@ use pivotwell_protocol::{
 use pivotwell_scheduler::cannot_resume;
 
 use super::answer::{Source, Verb};
-use super::cancel::unknown;
+use super::commands::cancel::unknown;
 use super::history::Record;
 use super::{Answer, Engine, Session};
 use crate::clock;
 use crate::driver::RunningQuery;
-
-/// How long an adopted query waits for its client, or for a reminder from it.
-pub const TIME_TO_RETURN: Duration = Duration::from_secs(30);
+use crate::peers::TIME_TO_RETURN;
 
 impl Session {
     /// From now on its queries can be taken over, and its client must be able to follow them.

@@ -3,16 +3,20 @@
 //! Its state is signed JSON, which the gateway keeps. Statements are saved as their text and variables
 //! by name, so that another build can read them. Give a new field `#[serde(default)]`.
 
+mod reply;
+
 use std::sync::Arc;
 use std::time::Instant;
 
 use chrono::{DateTime, Utc};
 use futures::future::OptionFuture;
-use pivotwell_catalog::{Catalog, CommitStatus, LEASE, SessionCommit, SessionTerm};
+use pivotwell_catalog::{CommitStatus, LEASE, SessionCommit, SessionTerm};
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::reply::Reply;
+pub use self::reply::{CommitOutcome, Publication, may_have_taken_effect};
 use super::answer::{RestoredReaders, SavedAnswer};
 use super::pg_catalog::Assignment;
 use super::statement::Command;
@@ -31,51 +35,6 @@ pub(super) struct Movable {
     is_in_catalog: bool,
     /// Of the statement that is about to commit.
     reply: Reply,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Reply {
-    tag: String,
-    notice: Option<Error>,
-    returned: Option<SavedAnswer>,
-    #[serde(default)]
-    failure: Option<Error>,
-}
-
-/// Tells the session's next coordinator how far an export has come. Until it has begun to publish, it
-/// can be run again.
-pub(super) struct Publication {
-    catalog: Catalog,
-    term: SessionTerm,
-    number: u64,
-    variables: SavedVariables,
-    /// Until when an earlier run of it may seem to be writing its folder.
-    pub contested_until: Option<Instant>,
-}
-
-impl Publication {
-    pub fn begin(&self) -> Result<()> {
-        self.record(Reply { failure: Some(may_have_taken_effect()), ..Reply::default() })
-    }
-
-    pub fn end(&self, tag: String) -> Result<()> {
-        self.record(Reply { tag, ..Reply::default() })
-    }
-
-    fn record(&self, reply: Reply) -> Result<()> {
-        let outcome = CommitOutcome { reply, variables: self.variables.clone() };
-        let outcome = serde_json::to_string(&outcome).map_err(Error::internal)?;
-        self.catalog.record_session_commit(&SessionCommit {
-            term: self.term,
-            number: self.number,
-            outcome,
-        })
-    }
-}
-
-pub fn may_have_taken_effect() -> Error {
-    let message = "the statement lost its coordinator, and may have taken effect";
-    Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,13 +58,6 @@ struct SavedCursor {
     number: u64,
     outlives_transaction: bool,
     assignments: Vec<Assignment>,
-}
-
-/// What the catalog keeps of a commit, for a client that has not had its reply.
-#[derive(Serialize, Deserialize)]
-pub struct CommitOutcome {
-    reply: Reply,
-    variables: SavedVariables,
 }
 
 impl SavedSession {

@@ -2,7 +2,11 @@
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::parser::Statement as Parsed;
+use datafusion::sql::sqlparser::ast::{self, DollarQuotedString};
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token};
+use pivotwell_dialect::{folded, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 /// One statement, or a part of one, without the semicolon after it.
@@ -92,6 +96,52 @@ pub fn number_placeholders(sql: &str) -> Result<String> {
         }
     }
     Ok(numbered)
+}
+
+pub fn syntax(error: ParserError) -> Error {
+    to_error(error.into())
+}
+
+/// What a token says as the value of a setting or an option, however it is quoted.
+pub fn text_of(token: Token) -> Result<String> {
+    match token {
+        Token::Word(word) => Ok(folded(&word.into_ident(Span::empty()))),
+        Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text)
+        | Token::UnicodeStringLiteral(text)
+        | Token::NationalStringLiteral(text)
+        | Token::DollarQuotedString(DollarQuotedString { value: text, .. })
+        | Token::Number(text, _) => Ok(text),
+        sign @ (Token::Minus | Token::Plus | Token::Period | Token::Div | Token::Colon) => {
+            Ok(sign.to_string())
+        }
+        other => {
+            Err(Error::new(SqlState::SYNTAX_ERROR, format!("syntax error at or near \"{other}\"")))
+        }
+    }
+}
+
+pub fn parse_one(text: &str) -> Result<Parsed> {
+    let one = <[Parsed; 1]>::try_from(pivotwell_dialect::parse(text)?);
+    one.map(|[parsed]| parsed).map_err(|_| Error::new(SqlState::SYNTAX_ERROR, "syntax error"))
+}
+
+/// The query that it runs, explains or declares a cursor for.
+pub fn query_in(parsed: Parsed) -> Option<Box<ast::Query>> {
+    match parsed {
+        Parsed::Explain(explain) => match *explain.statement {
+            Parsed::Statement(inner) if matches!(*inner, ast::Statement::Query(_)) => {
+                query_in(Parsed::Statement(inner))
+            }
+            _ => None,
+        },
+        Parsed::Statement(statement) => match *statement {
+            ast::Statement::Query(query) => Some(query),
+            ast::Statement::Declare { mut stmts } => stmts.pop()?.for_query,
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 #[cfg(test)]

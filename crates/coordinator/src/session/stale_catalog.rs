@@ -5,10 +5,11 @@ use pivotwell_dialect::{table_name, written_relations};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::system::SYSTEM;
 
+use super::context::Context;
 use super::ddl::{Ddl, ObjectKind};
 use super::statement::{Command, Place};
 use super::variables::HAS_TEMPORARY;
-use super::{Session, Statement, pg_catalog};
+use super::{Statement, pg_catalog};
 use crate::storage::Proof;
 
 /// The system tables that show the nodes as they are now.
@@ -34,7 +35,7 @@ const OF_THE_SESSION: [&str; 17] = [
     "pg_client_encoding",
 ];
 
-impl Session {
+impl Context<'_> {
     /// Fails if `statement` would rest on a catalog that is not known to be current. `None` if it
     /// rests on none.
     pub(super) async fn await_catalog(&self, statement: &Statement) -> Result<Option<Proof>> {

@@ -1,6 +1,15 @@
 //! The statements that a session runs. Whatever is not listed here is refused, and so never
 //! reaches DataFusion, which would read and write files anywhere.
 
+pub(super) mod copy_files;
+pub(super) mod copy_out;
+pub(super) mod create_view;
+pub(super) mod maintenance;
+mod one_row;
+pub(super) mod prepared;
+mod utility;
+pub(super) mod vacuum;
+
 use std::sync::Arc;
 
 use datafusion::sql::parser::Statement as Parsed;
@@ -10,18 +19,18 @@ use pivotwell_dialect::{self as dialect, folded};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::copy_files::{Export, Load};
-use super::copy_out::CopyOptions;
+use self::copy_files::{Export, Load};
+use self::copy_out::CopyOptions;
+use self::create_view::CreateView;
+use self::maintenance::Maintenance;
+use self::prepared::Prepared;
+use self::vacuum::Vacuum;
 use super::ddl::{self, Ddl};
 use super::endless::may_limit_joined_recursion;
-use super::maintenance::Maintenance;
-use super::prepared::Prepared;
 use super::resolver::is_built_in;
-use super::script::{self, Piece};
+use super::script::{self, Piece, parse_one, query_in};
 use super::transaction::Control;
-use super::vacuum::Vacuum;
-use super::views::CreateView;
-use super::{batch, parameters, pg_catalog, utility};
+use super::{parameters, pg_catalog};
 
 const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
     WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY table_schema, table_name";
@@ -42,7 +51,7 @@ pub struct Statement {
     pub(super) may_read: Option<i64>,
     /// The session asks for its rows itself. No client gets them, so the transaction does not rest on them.
     pub(super) is_internal: bool,
-    /// Set if it inserts one row, and can be part of a [`batch`]: how many times that row is repeated.
+    /// Set if it inserts one row, and can be part of a [batch](super::batch): how many times that row is repeated.
     pub(super) batched_rows: Option<usize>,
 }
 
@@ -129,7 +138,7 @@ impl Statement {
     /// A part of another statement, which must be a query.
     pub(super) fn parse_query(piece: Piece) -> Result<Self> {
         let command =
-            syntax(piece.text).and_then(classify).map_err(|it| it.shifted(piece.offset))?;
+            parse_one(piece.text).and_then(classify).map_err(|it| it.shifted(piece.offset))?;
         match command {
             Some(command @ Command::Query(_)) => Ok(Self::new(&piece, command)),
             _ => Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "only a query is supported here")),
@@ -146,14 +155,26 @@ impl Statement {
         let acts = |it: &Token| matches!(it, Token::Word(word) if pg_catalog::acts(&word.value));
         let may_act = piece.tokens.iter().any(acts);
         Self {
-            text: piece.text.into(),
             offset: Some(piece.offset),
+            parameter_count,
+            may_act,
+            ..Self::unwritten(piece.text.into(), command)
+        }
+    }
+
+    /// One with no parameters, into whose `text` no error points.
+    fn unwritten(text: Arc<str>, command: Command) -> Self {
+        let (offset, parameter_count, may_act, may_read, is_internal, batched_rows) =
+            Default::default();
+        Self {
+            text,
+            offset,
             command,
             parameter_count,
             may_act,
-            may_read: None,
-            is_internal: false,
-            batched_rows: None,
+            may_read,
+            is_internal,
+            batched_rows,
         }
     }
 
@@ -174,37 +195,19 @@ impl Statement {
         let is = |token: &Token, word: &str| token.to_string().eq_ignore_ascii_case(word);
         if matches!(&piece.tokens[..], [verb, what] if is(verb, "SHOW") && is(what, "TABLES")) {
             let command = Command::Query(Place::Coordinator);
-            return Ok(Self {
-                text: SHOW_TABLES.into(),
-                offset: None,
-                command,
-                parameter_count: 0,
-                may_act: false,
-                may_read: None,
-                is_internal: false,
-                batched_rows: None,
-            });
+            return Ok(Self::unwritten(SHOW_TABLES.into(), command));
         }
         if let Some(command) = Ddl::parse(&piece.tokens)? {
             let may_hold_password = matches!(command, Ddl::Users(_));
             let text = if may_hold_password { command.tag().into() } else { piece.text.into() };
             let command = Command::Ddl(command.into());
-            return Ok(Self {
-                text,
-                offset: None,
-                command,
-                parameter_count: 0,
-                may_act: false,
-                may_read: None,
-                is_internal: false,
-                batched_rows: None,
-            });
+            return Ok(Self::unwritten(text, command));
         }
         if let Some(command) = utility::parse(&piece)? {
             return Ok(Self::new(&piece, command));
         }
-        let mut parsed = syntax(piece.text)?;
-        let is_one_row = batch::inserts_one_row(&mut parsed);
+        let mut parsed = parse_one(piece.text)?;
+        let is_one_row = one_row::inserts_one_row(&mut parsed);
         let own = Self::new(&piece, classify(parsed)?.ok_or_else(|| unsupported(&piece.tokens))?);
         Ok(Self {
             batched_rows: (is_one_row && own.parameter_count > 0 && !own.may_act).then_some(1),
@@ -256,36 +259,14 @@ impl Statement {
     }
 
     pub(super) fn syntax(&self) -> Result<Parsed> {
-        let mut parsed = syntax(&self.text)?;
-        batch::repeat_row(&mut parsed, self.batched_rows.unwrap_or(1), self.parameter_count);
+        let mut parsed = parse_one(&self.text)?;
+        one_row::repeat_row(&mut parsed, self.batched_rows.unwrap_or(1), self.parameter_count);
         Ok(parsed)
     }
 }
 
 pub(super) fn as_statement(query: Box<ast::Query>) -> Parsed {
     Parsed::Statement(Box::new(ast::Statement::Query(query)))
-}
-
-fn syntax(text: &str) -> Result<Parsed> {
-    let one = <[Parsed; 1]>::try_from(dialect::parse(text)?);
-    one.map(|[parsed]| parsed).map_err(|_| Error::new(SqlState::SYNTAX_ERROR, "syntax error"))
-}
-
-fn query_in(parsed: Parsed) -> Option<Box<ast::Query>> {
-    match parsed {
-        Parsed::Explain(explain) => match *explain.statement {
-            Parsed::Statement(inner) if matches!(*inner, ast::Statement::Query(_)) => {
-                query_in(Parsed::Statement(inner))
-            }
-            _ => None,
-        },
-        Parsed::Statement(statement) => match *statement {
-            ast::Statement::Query(query) => Some(query),
-            ast::Statement::Declare { mut stmts } => stmts.pop()?.for_query,
-            _ => None,
-        },
-        _ => None,
-    }
 }
 
 /// `None` if it is not supported.

@@ -15,8 +15,7 @@ use pivotwell_protocol::{
 use pivotwell_snapshot::{FileTree, WrittenFile};
 use pivotwell_sql::tables::file_schema;
 
-use super::history::Record;
-use super::merging::AUTHOR;
+use super::history::{AUTHOR, Record};
 use super::writes::Writer;
 use crate::storage::{Write, lost_file};
 

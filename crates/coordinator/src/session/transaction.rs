@@ -11,10 +11,12 @@ mod commit;
 mod drivers;
 mod log;
 mod modes;
+mod origin;
 mod remaking;
 mod saved;
 mod snapshot;
 mod uncommitted;
+mod writes;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -25,15 +27,16 @@ use pivotwell_catalog::Scope;
 use pivotwell_dialect::StartTimes;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::Tables;
-use pivotwell_sql::tables::remote::Listings;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 pub use self::drivers::Aside;
-pub use self::modes::{Control, Isolation, Modes};
+pub use self::modes::{Control, Isolation, Modes, no_transaction};
+pub use self::origin::Origin;
 pub use self::saved::{SavedTransaction, lost_in_a_move};
 pub use self::snapshot::Snapshot;
 use self::uncommitted::UncommittedWrites;
+use super::context::TransactionState;
 use super::pg_catalog::Assignment;
 use super::statement::Command;
 use super::variables::Variables;
@@ -113,15 +116,6 @@ struct Savepoint {
     _charge: Charge,
 }
 
-/// An answer's tie to the transaction in which it began.
-pub struct Origin {
-    failed: Arc<AtomicBool>,
-    /// That of the last savepoint before it.
-    undone: Option<CancellationToken>,
-    /// The query may read their files after the transaction has ended.
-    _writes: Vec<Arc<Write>>,
-}
-
 /// Settings that have committed while the last query of their call could still fail.
 pub struct Provisional {
     failed: Arc<AtomicBool>,
@@ -153,14 +147,6 @@ impl Remains {
 
     pub fn is_drivers(&self) -> bool {
         matches!(self, Self::Whole { is_lenient: true, .. } | Self::Lost { is_chained: true })
-    }
-}
-
-impl Origin {
-    pub fn fail(&self) {
-        if !self.undone.as_ref().is_some_and(CancellationToken::is_cancelled) {
-            self.failed.store(true, Relaxed);
-        }
     }
 }
 
@@ -376,10 +362,6 @@ impl Session {
         self.transaction.as_ref().map_or(&self.engine.tables, |it| &it.tables)
     }
 
-    pub(super) fn start_times(&self) -> StartTimes {
-        self.transaction.as_ref().map(|it| it.times).unwrap_or_default()
-    }
-
     pub(super) fn origin(&self) -> Option<Origin> {
         let origin = |it: &Transaction| Origin {
             failed: it.failed.clone(),
@@ -494,23 +476,6 @@ impl Session {
         "RESET"
     }
 
-    /// Its changes may be to the user's own rights, which must not outlast a demotion.
-    pub(super) async fn check_still_admin(&self) -> Result<()> {
-        if self.transaction.as_ref().is_some_and(|it| it.needs_admin) {
-            let user = self.engine.logins.current(&self.identity).await?;
-            user.require_admin("go on with a transaction that has an administrator's changes")?;
-        }
-        Ok(())
-    }
-
-    /// Fails if the transaction's new files have been given up, with its coordinator.
-    pub(super) async fn check_writes_open(&self) -> Result<()> {
-        match self.transaction.as_ref().and_then(|it| it.writes.first()) {
-            Some(first) => self.interrupt.guard(first.check_open()).await,
-            None => Ok(()),
-        }
-    }
-
     /// Fails if the transaction's state or its modes forbid the statement that is about to run.
     pub(super) async fn enter(&mut self, statement: &Statement) -> Result<()> {
         let command = &statement.command;
@@ -530,7 +495,7 @@ impl Session {
         }
         self.check_usable(Some(statement))?;
         if !matches!(command, Command::Transaction(_)) {
-            self.check_still_admin().await?;
+            self.context().check_still_admin().await?;
         }
         let Modes { isolation, read_only, deferrable: _ } = self.variables.modes();
         if command.writes() && read_only {
@@ -555,16 +520,23 @@ impl Session {
         Ok(())
     }
 
-    /// What a query must find, if it is bound to anything. The first is not. It may find later rows
-    /// than the snapshot has, but then every other query that reads them fails.
-    pub(super) fn snapshot(&self) -> Option<Arc<Snapshot>> {
-        self.transaction.as_ref().filter(|it| it.is_bound)?.snapshot.clone()
-    }
-
-    /// Where a repeatable query notes the files of external tables, for the queries after it.
-    pub(super) fn listings(&self) -> Option<Arc<Listings>> {
-        let snapshot = self.transaction.as_ref()?.snapshot.as_ref();
-        snapshot.filter(|_| self.outlasts_statement()).map(|it| it.listings.clone())
+    pub(super) fn transaction_state(&self) -> TransactionState<'_> {
+        let Some(open) = &self.transaction else { return TransactionState::default() };
+        let outlasts_statement = self.outlasts_statement();
+        TransactionState {
+            times: open.times,
+            is_block: self.in_transaction(),
+            outlasts_statement,
+            has_changes: self.has_uncommitted_changes(),
+            needs_admin: open.needs_admin,
+            writes: &open.writes,
+            snapshot: open.snapshot.clone().filter(|_| open.is_bound),
+            listings: open
+                .snapshot
+                .as_ref()
+                .filter(|_| outlasts_statement)
+                .map(|it| it.listings.clone()),
+        }
     }
 
     pub(super) async fn control(
@@ -791,9 +763,4 @@ pub fn needs_session_token(what: &str) -> Error {
             "Connect with a user name, or send the authorization header of a reply with later \
              calls. Or send a setting as a header, or use SET LOCAL in the same text.",
         )
-}
-
-pub fn no_transaction(what: &str) -> Error {
-    let message = format!("{what} can only be used in transaction blocks");
-    Error::new(SqlState::NO_ACTIVE_TRANSACTION, message).with_hint("Run BEGIN first.")
 }

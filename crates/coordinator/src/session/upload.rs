@@ -20,8 +20,8 @@ use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, TextPart
 
 pub use self::cutter::{PART_BYTES, RecordCutter};
 pub use self::text_rows::TextRows;
-use super::copy_files::{Load, LoadSource};
 use super::statement::Command;
+use super::statement::copy_files::{Load, LoadSource};
 use super::{Outcome, Session, Statement};
 use crate::memory::{Held, Meter};
 
@@ -99,7 +99,7 @@ impl Session {
             self.engine.peers.check_takes_work()?;
         }
         self.describe(statement, Vec::new()).await?;
-        let describing = self.request(statement, Vec::new()).describe_load();
+        let describing = self.context().request(statement, Vec::new()).describe_load();
         let (table, columns) = self.interrupt.guard(describing).await?;
         let (statement, load, csv) = (statement.clone(), Load::clone(load), csv.clone());
         Ok(Upload { statement, load, table, sent: None, columns, csv, is_binary })

@@ -1,4 +1,4 @@
-//! `CREATE VIEW`, and the columns that a view has now.
+//! The columns that a view has now.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -6,58 +6,15 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
-use datafusion::sql::sqlparser::keywords::Keyword as K;
-use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{
-    Directory, Principal, RelationEntry, RelationKind, RoleId, View, WrittenName, is_temporary,
-};
-use pivotwell_dialect::{self as dialect, folded, quote_identifier};
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_catalog::{Directory, Principal, RelationEntry, RelationKind, RoleId};
+use pivotwell_dialect::{self as dialect};
+use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::tables::remote::{Outline, RemoteTables, ViewOutline};
-use pivotwell_sql::tables::written_name;
-use serde::{Deserialize, Serialize};
 
 use super::resolver::Resolver;
-use super::script::Piece;
-use super::statement::Command;
-use super::utility::{query_after, syntax};
-use super::view_upgrade::UP_TO_DATE;
-use super::{Session, Statement};
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct CreateView {
-    name: WrittenName,
-    temporary: bool,
-    columns: Vec<String>,
-    query: Statement,
-    replace: bool,
-    if_not_exists: bool,
-}
-
-/// `None` if the statement creates something else.
-pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
-    parser.advance_token();
-    let replace = parser.parse_keywords(&[K::OR, K::REPLACE]);
-    let temporary = parser.parse_one_of_keywords(&[K::TEMP, K::TEMPORARY]).is_some();
-    if !parser.parse_keyword(K::VIEW) {
-        return Ok(None);
-    }
-    let if_not_exists = !replace && parser.parse_keywords(&[K::IF, K::NOT, K::EXISTS]);
-    let name = written_name(&parser.parse_object_name(false).map_err(syntax)?)?;
-    let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
-    let columns = columns.map_err(syntax)?.iter().map(folded).collect();
-    let query = query_after(parser, piece)?;
-    Ok(Some(Command::CreateView(Box::new(CreateView {
-        name,
-        temporary,
-        columns,
-        query,
-        replace,
-        if_not_exists,
-    }))))
-}
+use super::script::{parse_one, query_in};
 
 /// As a view records them.
 pub fn columns_of(schema: &Schema) -> Vec<(String, String)> {
@@ -130,7 +87,8 @@ pub async fn current_columns(
             public.register_table(name.clone(), empty).map_err(dialect::to_error)?;
         }
         let sql = format!("SELECT * FROM {}", directory.name_of(view).to_sql());
-        let mut query = Statement::parse_all(&sql)?.remove(0).query()?;
+        let mut query =
+            query_in(parse_one(&sql)?).ok_or_else(|| Error::internal("a view is no query"))?;
         let cluster = directory.principal_beside(user, RoleId::CLUSTER);
         let (used, _) = Resolver::new(catalog, &cluster, None)?.run(&mut query)?;
         let plan = used.seal(&state).await?.plan(&state, query).await?;
@@ -156,56 +114,4 @@ pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSch
         }
     }
     Ok(described)
-}
-
-impl Session {
-    pub(super) async fn create_view(&self, create: CreateView) -> Result<&'static str> {
-        self.interrupt.guard(self.request(&create.query, Vec::new()).look_for_columns()).await?;
-        let (_, schema) = self.describe_bound(&create.query, Vec::new()).await?;
-        let query = create.held_to(schema.fields().iter().map(|field| field.name()).collect())?;
-        let held = self.parse(&query).await.map_err(Error::unlocated)?.pop();
-        let held = held.ok_or_else(|| Error::internal("a view has no query"))?;
-        let described = self.interrupt.guard(self.request(&held, Vec::new()).describe_view()).await;
-        let (schema, reads, full_names) = described.map_err(Error::unlocated)?;
-        let origin = dialect::origin(&self.variables.time_zone(), self.start_times());
-        let origin = [(dialect::WRITTEN_IN.into(), origin)];
-        let schema = Arc::new(Arc::unwrap_or_clone(schema).with_metadata(origin.into()));
-        let CreateView { name, temporary, replace, if_not_exists, .. } = create;
-        let view = View::new(create.query.text.to_string(), query, schema, reads);
-        let (catalog, author) = (self.tables().catalog().clone(), self.actor());
-        let creating = self.engine.threads.finish(async move {
-            // As in PostgreSQL, a view of a temporary relation is temporary too.
-            let temporary = temporary || full_names.values().any(|it| is_temporary(&it.schema));
-            let directory = catalog.directory()?;
-            let name = directory.place(&directory.principal(&author)?, &name, temporary)?;
-            catalog.create_view(name, view, full_names, replace)
-        });
-        match creating.await {
-            Err(error) if !(if_not_exists && error.state == SqlState::DUPLICATE_TABLE) => {
-                Err(error)
-            }
-            _ => Ok("CREATE VIEW"),
-        }
-    }
-}
-
-impl CreateView {
-    /// The query under the view's names. It keeps its columns if a table that it reads gains some.
-    fn held_to<'a>(&'a self, mut names: Vec<&'a String>) -> Result<String> {
-        if self.columns.len() > names.len() {
-            let message = "CREATE VIEW specifies more column names than columns";
-            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
-        }
-        names.splice(..self.columns.len(), &self.columns);
-        if let Some(twice) = names.iter().duplicates().next() {
-            return Err(Error::duplicate_column(twice)
-                .with_hint("Give the view's columns distinct aliases."));
-        }
-        let list = names.iter().map(|name| quote_identifier(name)).join(", ");
-        let query = &self.query.text;
-        Ok(match self.columns.is_empty() {
-            true => format!("{UP_TO_DATE}SELECT {list} FROM ({query}) AS __view"),
-            false => format!("{UP_TO_DATE}SELECT * FROM ({query}) AS __view ({list})"),
-        })
-    }
 }

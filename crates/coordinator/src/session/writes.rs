@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use pivotwell_catalog::{AsOf, Change, Layout, WriteSource, not_gathered};
 use pivotwell_executor::compile::changes::ChangeReport;
@@ -20,11 +19,10 @@ use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Modifying, Tables, Verb, file_schema, grown, with_former_position};
 
 use super::changed_rows::ChangedRows;
-use super::gathering::ComputedRows;
 use super::history::Record;
 use super::stored_limit::StoredLimit;
 use super::strays::order_of_compaction;
-use super::{Answer, Done, Engine, Interrupt, Parameter, Session, Statement, replacing};
+use super::{Answer, Engine, Interrupt};
 use crate::driver::RunningQuery;
 use crate::storage::Write;
 
@@ -68,7 +66,7 @@ impl Writing {
         }
     }
 
-    fn verb(&self) -> Option<&'static str> {
+    pub fn verb(&self) -> Option<&'static str> {
         match self.change {
             Change::Create { .. } => self.rows.as_ref().map(|_| "SELECT"),
             _ => Some(self.modifying.as_ref().map_or(Verb::Insert, |it| it.verb).tag()),
@@ -77,7 +75,7 @@ impl Writing {
 }
 
 /// A write that is in its transaction.
-pub(super) struct Staged {
+pub struct Staged {
     /// `None` if it had nothing to do.
     pub write: Option<Arc<Write>>,
     /// Its query, if that would make the same rows again.
@@ -96,7 +94,7 @@ struct Written {
 }
 
 /// The history has yet to be told how the write ended.
-pub(super) struct Unrecorded {
+pub struct Unrecorded {
     pub record: Record,
     totals: Totals,
     pub rows: Rows,
@@ -115,7 +113,7 @@ impl Unrecorded {
 }
 
 /// On whose behalf a write runs.
-pub(super) struct Writer {
+pub struct Writer {
     pub engine: Arc<Engine>,
     /// Those of its transaction.
     pub tables: Tables,
@@ -124,126 +122,6 @@ pub(super) struct Writer {
     pub settings: Settings,
     pub interrupt: Interrupt,
     pub limit: Option<StoredLimit>,
-}
-
-impl Session {
-    pub(super) async fn write(
-        &mut self,
-        statement: &Statement,
-        parameters: Vec<Parameter>,
-    ) -> Result<Done> {
-        let may_gather = self.transaction.as_ref().is_some_and(|it| it.may_gather);
-        let plan = |session: &Self| {
-            session.request(statement, parameters.clone()).plan_write(may_gather).boxed()
-        };
-        let (verb, rows, done) = self.stage(statement, plan).await?;
-        let tag = verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}"));
-        Ok(Done { tag, ..done })
-    }
-
-    /// `COPY table FROM`. Returns PostgreSQL's tag.
-    pub(super) async fn load(&mut self, statement: &Statement) -> Result<String> {
-        if let Some(deed) = statement.command.administrators_deed() {
-            let catalog = self.tables().catalog().clone();
-            self.engine.threads.finish(async move { catalog.require_admin(deed) }).await?;
-        }
-        let plan =
-            |session: &Self| session.request(statement, Vec::new()).plan_write(false).boxed();
-        self.stage(statement, plan).await.map(|(_, rows, _)| format!("COPY {rows}"))
-    }
-
-    /// Adds a write to the transaction. Returns the verb of its tag, how many rows it wrote,
-    /// and the rest of its outcome.
-    async fn stage(
-        &mut self,
-        statement: &Statement,
-        plan: impl Fn(&Self) -> BoxFuture<'static, Result<Option<Writing>>>,
-    ) -> Result<(Option<&'static str>, Rows, Done)> {
-        let mut writer = match self.transaction.as_mut().and_then(|it| it.ungathered.take()) {
-            Some(record) => self.writer_for(record),
-            None => self.writer(statement).await?,
-        };
-        let catalog = self.tables().catalog().clone();
-        let (mut as_of, mut notice, mut limit, planning) =
-            (AsOf::default(), None, None, plan(self));
-        let planned = writer.plan(async {
-            let latest = async move {
-                catalog.refresh()?;
-                Ok(AsOf { revision: catalog.revision(), directory: catalog.directory()? })
-            };
-            as_of = writer.engine.threads.run(latest).await?;
-            let planned = planning.await?;
-            if let Some(Writing { change: change @ Change::Create { replace: true, .. }, .. }) =
-                &planned
-            {
-                let (catalog, change) = (writer.tables.catalog().clone(), change.clone());
-                let comparing = async move { replacing::notice(&change, &catalog) };
-                notice = writer.engine.threads.run(comparing).await?;
-            }
-            if let Some(Writing { change, rows, computed, .. }) = &planned
-                && (rows.is_some() || computed.is_some())
-            {
-                let (change, author, catalog, engine) = (
-                    change.clone(),
-                    self.actor(),
-                    writer.tables.catalog().clone(),
-                    self.engine.clone(),
-                );
-                let asking = async move {
-                    StoredLimit::for_write(&change, &author, &catalog, &engine.quotas)
-                };
-                limit = writer.engine.threads.run(asking).await?;
-            }
-            Ok(planned)
-        });
-        let planned = planned.await;
-        writer.limit = limit;
-        let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
-        let appended = match &planned {
-            Ok(Some(Writing { change: Change::Append(table), .. })) => Some(table.clone()),
-            _ => None,
-        };
-        if let Ok(Some(Writing { layout, computed: Some(rows), .. })) = &planned
-            && let Some((transaction, table)) = self.transaction.as_mut().zip(appended.clone())
-        {
-            transaction.computed =
-                Some(ComputedRows { table, layout: layout.clone(), rows: rows.clone() });
-        }
-        let Staged { write, repeatable, returned, unrecorded } =
-            writer.run_as_of(as_of, planned).await?;
-        if let Some((write, rows)) = write.as_ref().zip(repeatable) {
-            self.keep_recipe(write, rows);
-        }
-        if let Some(transaction) = &mut self.transaction {
-            transaction.writes.extend(write);
-        }
-        let rows = self.unrecorded.insert(unrecorded).rows;
-        if let Some(table) = appended
-            && let Err(error) = self.merge_own_files(table).await
-        {
-            tracing::debug!(%error, "a transaction's files could not be merged");
-        }
-        let notice = notice.filter(|_| self.variables.wants_notices());
-        Ok((verb, rows, Done { notice, returned: returned.map(Box::new), ..Done::default() }))
-    }
-
-    pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {
-        Ok(self.writer_for(self.begin_record(&statement.text, false).await?))
-    }
-
-    fn writer_for(&self, record: Record) -> Writer {
-        let (engine, user) = (self.engine.clone(), self.identity.name.clone());
-        let (settings, interrupt) = (self.variables.settings.clone(), self.interrupt.clone());
-        Writer {
-            engine,
-            tables: self.tables().clone(),
-            record,
-            user,
-            settings,
-            interrupt,
-            limit: None,
-        }
-    }
 }
 
 impl Writer {

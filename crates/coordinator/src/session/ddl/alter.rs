@@ -4,7 +4,7 @@ use pivotwell_catalog::{DirectoryChange, Need, QualifiedName, WrittenName};
 use pivotwell_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Ddl, Notice, ObjectKind, Role, Words};
+use super::{Context, Notice, ObjectKind, Role, Words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Alter {
@@ -21,7 +21,7 @@ enum Action {
     SetOwner(Role),
 }
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<Alter>> {
     let Some(kind) = words.take("ALTER").then(|| ObjectKind::parse(words)).flatten() else {
         return Ok(None);
     };
@@ -45,7 +45,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     } else {
         return Err(Error::unsupported(format!("this form of ALTER {kind}")).with_hint(words.form));
     };
-    Ok(Some(Ddl::Alter(Alter { kind, name, if_exists, action })))
+    Ok(Some(Alter { kind, name, if_exists, action }))
 }
 
 impl Alter {

@@ -5,7 +5,7 @@ use pivotwell_catalog::{Need, WrittenName};
 use pivotwell_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Ddl, Notice, ObjectKind, Words};
+use super::{Context, Notice, ObjectKind, Words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterBy {
@@ -14,7 +14,7 @@ pub struct ClusterBy {
     columns: Vec<String>,
 }
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<ClusterBy>> {
     if !words.take("ALTER TABLE") {
         return Ok(None);
     }
@@ -24,7 +24,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
         return Ok(None);
     };
     let columns = if words.take("NONE") { Vec::new() } else { words.bracketed(Words::name)? };
-    Ok(Some(Ddl::ClusterBy(ClusterBy { table, if_exists, columns })))
+    Ok(Some(ClusterBy { table, if_exists, columns }))
 }
 
 impl ClusterBy {

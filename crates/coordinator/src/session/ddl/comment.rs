@@ -5,7 +5,7 @@ use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::tables::name_of_parts;
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Ddl, Notice, ObjectKind, Words};
+use super::{Context, Notice, ObjectKind, Words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Comment {
@@ -20,7 +20,7 @@ enum Subject {
     Column(WrittenName, String),
 }
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<Comment>> {
     if !words.take("COMMENT ON") {
         return Ok(None);
     }
@@ -42,7 +42,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     };
     words.expect("IS")?;
     let text = if words.take("NULL") { None } else { Some(words.text()?) };
-    Ok(Some(Ddl::Comment(Comment { subject, text })))
+    Ok(Some(Comment { subject, text }))
 }
 
 impl Comment {

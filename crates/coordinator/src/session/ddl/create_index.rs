@@ -10,7 +10,7 @@ use pivotwell_dialect::quote_identifier;
 use pivotwell_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Ddl, Notice, ObjectKind, Words};
+use super::{Context, Notice, ObjectKind, Words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CreateIndex {
@@ -23,7 +23,7 @@ pub struct CreateIndex {
     if_not_exists: bool,
 }
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<CreateIndex>> {
     let is_unique = words.take("CREATE UNIQUE INDEX");
     if !is_unique && !words.take("CREATE INDEX") {
         return Ok(None);
@@ -60,7 +60,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     let columns = columns
         .ok_or_else(|| Error::unsupported("this form of CREATE INDEX").with_hint(words.form))?;
     let create = CreateIndex { name, table, columns, included, is_unique, if_not_exists };
-    Ok(Some(Ddl::CreateIndex(create)))
+    Ok(Some(create))
 }
 
 /// Such as `fillfactor = 70`. Nothing is built, so none has an effect.

@@ -4,7 +4,7 @@ use pivotwell_catalog::DirectoryChange;
 use pivotwell_protocol::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Ddl, Notice, Role, Words};
+use super::{Context, Notice, Role, Words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CreateSchema {
@@ -14,7 +14,7 @@ pub struct CreateSchema {
     if_not_exists: bool,
 }
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<CreateSchema>> {
     if !words.take("CREATE SCHEMA") {
         return Ok(None);
     }
@@ -22,7 +22,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     let if_not_exists = words.take("IF NOT EXISTS");
     let name = if words.peek("AUTHORIZATION") { None } else { Some(words.name()?) };
     let owner = if words.take("AUTHORIZATION") { words.role()? } else { Role(None) };
-    Ok(Some(Ddl::CreateSchema(CreateSchema { name, owner, if_not_exists })))
+    Ok(Some(CreateSchema { name, owner, if_not_exists }))
 }
 
 impl CreateSchema {

@@ -9,7 +9,7 @@ use pivotwell_dialect::{CATALOG, SCHEMA};
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Ddl, Notice, Role, Words, users};
+use super::{Context, Notice, Role, Words, users};
 
 /// PostgreSQL's role for those who may read every table.
 const READ_ALL: &str = "pg_read_all_data";
@@ -40,7 +40,7 @@ enum Objects {
     },
 }
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<Grant>> {
     words.form = FORM;
     let future = words.take("ALTER DEFAULT PRIVILEGES").then(|| future(words)).transpose()?;
     let grants = words.take("GRANT");
@@ -83,7 +83,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
             cascade: !words.take("RESTRICT") && words.take("CASCADE"),
         },
     };
-    Ok(Some(Ddl::Grant(Grant { objects, action, privileges, grantees })))
+    Ok(Some(Grant { objects, action, privileges, grantees }))
 }
 
 fn future(words: &mut Words) -> Result<Objects> {
@@ -220,6 +220,7 @@ impl Grant {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::session::ddl::Ddl;
     use crate::session::script::split;
 
     #[test]

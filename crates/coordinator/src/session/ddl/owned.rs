@@ -6,7 +6,7 @@ use pivotwell_protocol::Result;
 use serde::{Deserialize, Serialize};
 
 use super::drop::{Dependents, drop_all};
-use super::{Context, Ddl, Notice, Role, Words};
+use super::{Context, Notice, Role, Words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Owned {
@@ -14,7 +14,7 @@ pub enum Owned {
     Drop { by: Vec<Role>, dependents: Dependents },
 }
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<Owned>> {
     words.form = "REASSIGN OWNED BY role [, …] TO role, or DROP OWNED BY role [, …] [CASCADE].";
     let owned = if words.take("REASSIGN OWNED BY") {
         let from = words.list(Words::role)?;
@@ -30,7 +30,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     } else {
         return Ok(None);
     };
-    Ok(Some(Ddl::Owned(owned)))
+    Ok(Some(owned))
 }
 
 impl Owned {

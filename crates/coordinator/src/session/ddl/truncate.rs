@@ -5,9 +5,9 @@ use pivotwell_catalog::{Change, Refill, WrittenName};
 use pivotwell_protocol::Result;
 use pivotwell_sql::tables::grown;
 
-use super::{Context, Ddl, Notice, ObjectKind, Words};
+use super::{Context, Notice, ObjectKind, Words};
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<Vec<WrittenName>>> {
     if !words.take("TRUNCATE") {
         return Ok(None);
     }
@@ -20,7 +20,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
     // These are about sequences and enforced foreign keys, of which there are none.
     let _ = words.take("RESTART IDENTITY") || words.take("CONTINUE IDENTITY");
     let _ = words.take("CASCADE") || words.take("RESTRICT");
-    Ok(Some(Ddl::Truncate(tables)))
+    Ok(Some(tables))
 }
 
 pub fn run(tables: &[WrittenName], context: &Context) -> Result<Notice> {

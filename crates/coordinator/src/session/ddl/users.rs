@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_catalog::{UserChange, UserOptions};
 use pivotwell_protocol::Result;
 
-use super::{Context, Ddl, Notice, Words};
+use super::{Context, Notice, Words};
 use crate::logins::Verifier;
 use crate::session::variables::Variables;
 use crate::session::{quotas, search_path};
@@ -20,7 +20,7 @@ const FORM: &str = "CREATE USER or ALTER USER name [WITH] [SUPERUSER | NOSUPERUS
 const USUAL_OPTIONS: [&str; 6] =
     ["ENCRYPTED", "INHERIT", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
 
-pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
+pub fn parse(words: &mut Words) -> Result<Option<UserChange>> {
     let verb = ["CREATE", "ALTER", "DROP"].into_iter().find(|it| words.take(it));
     let Some(verb) =
         verb.filter(|_| ["USER", "ROLE", "GROUP"].into_iter().any(|it| words.take(it)))
@@ -28,7 +28,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
         return Ok(None);
     };
     (words.form, words.is_secret) = (FORM, true);
-    Ok(Some(Ddl::Users(match verb {
+    Ok(Some(match verb {
         "CREATE" => UserChange::Create { name: user_name(words)?, options: options(words)? },
         "DROP" => {
             UserChange::Drop { if_exists: words.take("IF EXISTS"), names: words.list(user_name)? }
@@ -38,7 +38,7 @@ pub fn parse(words: &mut Words) -> Result<Option<Ddl>> {
             name if words.peek("SET") || words.peek("RESET") => setting(words, Some(name))?,
             name => UserChange::Alter { name, options: options(words)? },
         },
-    })))
+    }))
 }
 
 fn options(words: &mut Words) -> Result<UserOptions> {
@@ -125,6 +125,7 @@ pub fn run(change: &UserChange, context: &Context) -> Result<Notice> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::session::ddl::Ddl;
     use crate::session::script::split;
 
     fn read(sql: &str) -> Result<Option<Ddl>> {

@@ -17,10 +17,10 @@ use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{Alteration, Creation, Insertion, Modification, Source, written_name};
 
 use super::{Planned, Request};
-use crate::session::copy_files::{Load, LoadSource};
 use crate::session::gathering::MOST_INSERT_BYTES;
 use crate::session::jobs::{NewTable, SentWrite};
 use crate::session::parameters::{self, Destination, Parameter, Part};
+use crate::session::statement::copy_files::{Load, LoadSource};
 use crate::session::statement::{Command, as_statement};
 
 enum Kind {

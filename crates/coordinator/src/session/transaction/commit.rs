@@ -18,8 +18,8 @@ use super::Kind;
 use super::log::log_changes;
 use super::remaking::Suspects;
 use crate::session::clustering::is_rows_sorted;
-use crate::session::merging::AUTHOR;
-use crate::session::query::APPLICATION;
+use crate::session::context::APPLICATION;
+use crate::session::history::AUTHOR;
 use crate::session::statement::Command;
 use crate::session::stored_limit::StoredLimit;
 use crate::session::{Outcome, Parameter, Session, Statement};
@@ -136,7 +136,7 @@ impl Session {
             };
             // It was found as the statement's tables were pinned, so nothing has run yet.
             if !is_control && !commits && outcome.as_ref().is_err_and(is_rows_sorted) {
-                self.follow_sorted_rows().await?;
+                self.context().follow_sorted_rows().await?;
                 continue;
             }
             if !outcome.as_ref().is_err_and(is_in_vain) {
@@ -202,7 +202,7 @@ impl Session {
         let mut outcome = self.commit_changes(term).await;
         for _ in 0..MOST_TRIES {
             if outcome.as_ref().is_err_and(is_rows_sorted) {
-                self.follow_sorted_rows().await?;
+                self.context().follow_sorted_rows().await?;
             } else if outcome != Err(lost_file()) || !self.remake_lost_files(Suspects::All).await? {
                 break;
             }
@@ -212,7 +212,7 @@ impl Session {
     }
 
     async fn commit_changes(&mut self, term: Option<Term>) -> Result<()> {
-        let _no_sort_commits = self.lock_for_deletes().await?;
+        let _no_sort_commits = self.context().lock_for_deletes().await?;
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
         transaction.snapshot = None;
         let (catalog, writes) = (transaction.tables.catalog().clone(), transaction.writes.clone());
@@ -228,11 +228,11 @@ impl Session {
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
         let author = Some(self.admission.author(&self.identity));
         if let Some(computed) = transaction.computed.take() {
-            return self.commit_gathered(computed, author, term).await;
+            return self.context().commit_gathered(computed, author, term).await;
         }
         let mut first = committing();
         if transaction.kind != Kind::Statement {
-            self.check_still_admin().await?;
+            self.context().check_still_admin().await?;
             self.interrupt.guard(first.secure()).await?;
         }
         let mut outcome = first.commit(author.clone(), term).await;
@@ -274,7 +274,7 @@ impl Session {
     async fn check_keys_in_doubt(&self) -> Result<()> {
         let catalog = self.tables().catalog().clone();
         let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
-        for KeysInDoubt { table, checked } in self.off_thread(asking).await? {
+        for KeysInDoubt { table, checked } in self.context().off_thread(asking).await? {
             let _left_out = self.tables().leave_out(checked);
             self.check_keys(&table).await?;
         }
@@ -284,7 +284,8 @@ impl Session {
     /// Fails if a key is twice among the transaction's rows and those that have committed by now.
     async fn check_keys(&self, table: &Arc<Table>) -> Result<()> {
         let (catalog, known) = (self.tables().catalog().clone(), table.clone());
-        let asking = self.off_thread(async move {
+        let context = self.context();
+        let asking = context.off_thread(async move {
             catalog.refresh()?;
             Ok((catalog.revision(), catalog.layout(&known)?.unwrap_or_default()))
         });
@@ -299,7 +300,7 @@ impl Session {
                 table.definition.sql_name()
             );
             let text = format!("-- check the keys of {name}");
-            let checking = self.rows_of(&sql, &text, Some(table.id));
+            let checking = context.rows_of(&sql, &text, Some(table.id));
             if APPLICATION.scope(AUTHOR, checking).await?.is_empty() {
                 continue;
             }

@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::folded;
+use pivotwell_protocol::{Error, SqlState};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,4 +119,9 @@ fn modes(parser: &mut Parser) -> Result<Vec<(String, String)>, ParserError> {
         modes.push((name.into(), value.into()));
     }
     Ok(modes)
+}
+
+pub fn no_transaction(what: &str) -> Error {
+    let message = format!("{what} can only be used in transaction blocks");
+    Error::new(SqlState::NO_ACTIVE_TRANSACTION, message).with_hint("Run BEGIN first.")
 }

@@ -13,8 +13,8 @@ use pivotwell_sql::lower::Lowered;
 
 use super::Transaction;
 use crate::session::Session;
+use crate::session::history::AUTHOR;
 use crate::session::history::Record;
-use crate::session::merging::AUTHOR;
 use crate::session::writes::Writer;
 use crate::storage::{Write, lost_file};
 

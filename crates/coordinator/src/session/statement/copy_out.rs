@@ -9,10 +9,10 @@ use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::script::Piece;
-use super::statement::Command;
-use super::utility::{query_in, syntax, text_of};
+use super::Command;
+use super::utility::query_in;
 use super::{Statement, copy_files};
+use crate::session::script::{Piece, syntax, text_of};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum CopyFormat {
@@ -35,7 +35,7 @@ pub struct CopyOptions {
 }
 
 impl CopyOptions {
-    pub(super) fn check_columns(&self, schema: &Schema) -> Result<()> {
+    pub(in crate::session) fn check_columns(&self, schema: &Schema) -> Result<()> {
         let unknown = self.force_quote.iter().find(|it| *it != "*" && schema.index_of(it).is_err());
         unknown.map_or(Ok(()), |name| {
             let message = format!("FORCE_QUOTE column \"{name}\" does not exist");
@@ -179,7 +179,7 @@ fn format_named(name: &str) -> Result<CopyFormat> {
 }
 
 fn switch(value: &str) -> Result<bool> {
-    let known = super::variables::switch(&value.to_lowercase());
+    let known = crate::session::variables::switch(&value.to_lowercase());
     known.ok_or_else(|| invalid("HEADER requires a Boolean value".into()))
 }
 

@@ -11,18 +11,17 @@ use pivotwell_protocol::{Csv, Error, File, Format, Result, SqlState};
 use pivotwell_sql::tables::{ForcedColumns, Options, extension};
 use serde::{Deserialize, Serialize};
 
+use super::Command;
 use super::Statement;
 use super::copy_out::{check_distinct, columns, source};
-use super::script::Piece;
-use super::statement::Command;
-use super::utility::syntax;
+use crate::session::script::{Piece, syntax, text_of};
 
 const DATA_EXTENSIONS: [&str; 7] = ["csv", "tsv", "txt", "tbl", "parquet", "parq", "pq"];
 
 /// `COPY table FROM`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
-    #[serde(with = "super::jobs::object_name")]
+    #[serde(with = "crate::session::sent::object_name")]
     pub table: ObjectName,
     pub columns: Vec<String>,
     pub forced: ForcedColumns,
@@ -243,6 +242,6 @@ fn options(parser: &mut Parser, forced: &mut ForcedColumns) -> Result<Vec<(Strin
 fn value(parser: &mut Parser) -> Result<String> {
     match parser.next_token().token {
         Token::Word(word) => Ok(word.value),
-        other => super::utility::text_of(other),
+        other => text_of(other),
     }
 }

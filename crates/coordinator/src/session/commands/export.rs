@@ -25,12 +25,14 @@ use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Outlet, Staging, print};
 use tokio_util::sync::CancellationToken;
 
-use super::copy_files::Export;
-use super::history::abandoned;
-use super::saved::Publication;
-use super::writes::Writer;
-use super::{Session, Statement};
 use crate::storage::Proof;
+
+use crate::session::Statement;
+use crate::session::context::Context;
+use crate::session::history::abandoned;
+use crate::session::saved::Publication;
+use crate::session::statement::copy_files::Export;
+use crate::session::writes::Writer;
 
 /// An interrupted export gets so long to clean up before its client is told, and does the rest after.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -86,72 +88,74 @@ struct Exporter {
     publication: Option<Publication>,
 }
 
-impl Session {
-    /// Returns PostgreSQL's tag. It is published only if `proof` covers all that it has read.
-    pub(super) async fn export(
-        &mut self,
-        statement: &Statement,
-        export: Export,
-        proof: Option<Proof>,
-    ) -> Result<String> {
-        let sizes = PartSizes::default();
-        let outcome = self.export_once(statement, export.clone(), proof, sizes.clone()).await;
-        match sizes.made_equal() {
-            Some(equal) => self.export_once(statement, export, proof, equal).await,
-            None => outcome,
-        }
+/// Returns PostgreSQL's tag. It is published only if `proof` covers all that it has read.
+pub async fn run(
+    context: &Context<'_>,
+    statement: &Statement,
+    export: Export,
+    proof: Option<Proof>,
+    publication: Option<Publication>,
+) -> Result<String> {
+    let sizes = PartSizes::default();
+    let once =
+        |sizes| export_once(context, statement, export.clone(), proof, publication.clone(), sizes);
+    let outcome = once(sizes.clone()).await;
+    match sizes.made_equal() {
+        Some(equal) => once(equal).await,
+        None => outcome,
     }
+}
 
-    async fn export_once(
-        &mut self,
-        statement: &Statement,
-        export: Export,
-        proof: Option<Proof>,
-        part_sizes: PartSizes,
-    ) -> Result<String> {
-        let outlet = self.engine.tables.outlet(&export.location)?;
-        export.check_extension()?;
-        let writer = self.writer(statement).await?;
-        let request = self.request_showing(&export.query, Vec::new(), export.csv.is_some());
-        let planned = writer.plan(request.lower(&writer.record)).await;
-        let (rows, schema) = match planned.map_err(|error| export.query.locate(error)) {
-            Ok(planned) => planned,
-            Err(error) => return writer.run(Err(error)).await.map(|_| String::new()),
-        };
-        let fields = schema.fields().iter();
-        let fields = fields.map(|it| match it.data_type() {
-            own if is_json(own) => Field::new(it.name(), DataType::Utf8View, true),
-            own => Rounding::of(it).mark(Field::new(it.name(), own.clone(), true)),
-        });
-        let schema = Arc::new(Schema::new(fields.collect_vec()));
-        let reservation = MemoryConsumer::new("COPY").register(&self.engine.export_memory);
-        let unwanted = CancellationToken::new();
-        let _waiting = unwanted.clone().drop_guard();
-        let (verdict, interrupt) = (Verdict::default(), writer.interrupt.clone());
-        let exporter = Exporter {
-            writer,
-            export,
-            schema,
-            reservation,
-            unwanted,
-            verdict: verdict.clone(),
-            proof,
-            author: self.administrator(),
-            part_sizes,
-            publication: self.publication(),
-        };
-        let mut running = std::pin::pin!(self.engine.threads.finish(exporter.run(rows, outlet)));
-        let rows = match interrupt.guard(async { Ok((&mut running).await) }).await {
-            Ok(outcome) => outcome,
-            Err(reason) => match verdict.propose(Err(reason)) {
-                Ok(()) => running.await,
-                Err(reason) => {
-                    tokio::time::timeout(CLEANUP_TIMEOUT, running).await.unwrap_or(Err(reason))
-                }
-            },
-        };
-        rows.map(tag)
-    }
+async fn export_once(
+    context: &Context<'_>,
+    statement: &Statement,
+    export: Export,
+    proof: Option<Proof>,
+    publication: Option<Publication>,
+    part_sizes: PartSizes,
+) -> Result<String> {
+    let outlet = context.engine.tables.outlet(&export.location)?;
+    export.check_extension()?;
+    let writer = context.writer(statement).await?;
+    let request = context.request_showing(&export.query, Vec::new(), export.csv.is_some());
+    let planned = writer.plan(request.lower(&writer.record)).await;
+    let (rows, schema) = match planned.map_err(|error| export.query.locate(error)) {
+        Ok(planned) => planned,
+        Err(error) => return writer.run(Err(error)).await.map(|_| String::new()),
+    };
+    let fields = schema.fields().iter();
+    let fields = fields.map(|it| match it.data_type() {
+        own if is_json(own) => Field::new(it.name(), DataType::Utf8View, true),
+        own => Rounding::of(it).mark(Field::new(it.name(), own.clone(), true)),
+    });
+    let schema = Arc::new(Schema::new(fields.collect_vec()));
+    let reservation = MemoryConsumer::new("COPY").register(&context.engine.export_memory);
+    let unwanted = CancellationToken::new();
+    let _waiting = unwanted.clone().drop_guard();
+    let (verdict, interrupt) = (Verdict::default(), writer.interrupt.clone());
+    let exporter = Exporter {
+        writer,
+        export,
+        schema,
+        reservation,
+        unwanted,
+        verdict: verdict.clone(),
+        proof,
+        author: context.administrator(),
+        part_sizes,
+        publication,
+    };
+    let mut running = std::pin::pin!(context.engine.threads.finish(exporter.run(rows, outlet)));
+    let rows = match interrupt.guard(async { Ok((&mut running).await) }).await {
+        Ok(outcome) => outcome,
+        Err(reason) => match verdict.propose(Err(reason)) {
+            Ok(()) => running.await,
+            Err(reason) => {
+                tokio::time::timeout(CLEANUP_TIMEOUT, running).await.unwrap_or(Err(reason))
+            }
+        },
+    };
+    rows.map(tag)
 }
 
 fn tag(rows: Rows) -> String {

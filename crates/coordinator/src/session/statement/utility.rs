@@ -2,32 +2,32 @@
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
-use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Span, Token};
-use pivotwell_dialect::{folded, to_error};
-use pivotwell_protocol::{Error, Result, SqlState};
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use pivotwell_dialect::folded;
+use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 
-use super::script::Piece;
-use super::statement::{Command, Statement};
-use super::transaction::Control;
-use super::{copy_out, prepared, search_path, views};
+use super::maintenance::Maintenance;
+use super::{Command, Statement, copy_out, create_view, prepared, vacuum};
+use crate::session::script::{Piece, syntax, text_of};
+use crate::session::search_path;
+use crate::session::transaction::Control;
 
 /// `None` if the statement is none of these.
-pub fn parse(piece: &Piece) -> Result<Option<Command>> {
-    if let Some(maintenance) = super::maintenance::Maintenance::parse(&piece.tokens)? {
+pub(super) fn parse(piece: &Piece) -> Result<Option<Command>> {
+    if let Some(maintenance) = Maintenance::parse(&piece.tokens)? {
         return Ok(Some(Command::Maintenance(maintenance)));
     }
     type Rule = fn(&mut Parser, &Piece) -> Result<Option<Command>>;
     let [Token::Word(verb), ..] = &piece.tokens[..] else { return Ok(None) };
     let rule: Rule = match &*verb.value.to_uppercase() {
-        "CANCEL" => super::cancel::parse,
+        "CANCEL" => |parser, _| cancel(parser).map(Some),
         "COPY" => copy_out::parse,
-        "CREATE" => views::parse,
+        "CREATE" => create_view::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
-        "VACUUM" => super::vacuum::parse,
+        "VACUUM" => |parser, _| vacuum::parse(parser).map(|it| Some(Command::Vacuum(it))),
         "UNLISTEN" => |parser, _| unlisten(parser).map(Some),
         "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END"
         | "ROLLBACK" | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),
@@ -101,25 +101,6 @@ fn set(parser: &mut Parser) -> Result<Command> {
     }
 }
 
-/// What a token says as the value of a setting or an option, however it is quoted.
-pub fn text_of(token: Token) -> Result<String> {
-    match token {
-        Token::Word(word) => Ok(folded(&word.into_ident(Span::empty()))),
-        Token::SingleQuotedString(text)
-        | Token::EscapedStringLiteral(text)
-        | Token::UnicodeStringLiteral(text)
-        | Token::NationalStringLiteral(text)
-        | Token::DollarQuotedString(DollarQuotedString { value: text, .. })
-        | Token::Number(text, _) => Ok(text),
-        sign @ (Token::Minus | Token::Plus | Token::Period | Token::Div | Token::Colon) => {
-            Ok(sign.to_string())
-        }
-        other => {
-            Err(Error::new(SqlState::SYNTAX_ERROR, format!("syntax error at or near \"{other}\"")))
-        }
-    }
-}
-
 /// `None` stands for all.
 fn variable(parser: &mut Parser) -> Result<Option<String>> {
     if parser.parse_keyword(K::ALL) {
@@ -166,6 +147,9 @@ fn unlisten(parser: &mut Parser) -> Result<Command> {
     Ok(Command::Nothing("UNLISTEN".into()))
 }
 
-pub fn syntax(error: ParserError) -> Error {
-    to_error(error.into())
+fn cancel(parser: &mut Parser) -> Result<Command> {
+    parser.advance_token();
+    let id = parser.expect_keyword_is(K::QUERY).and_then(|()| parser.parse_literal_uint());
+    let hint = "Write CANCEL QUERY 17, with a query_id from system.queries.";
+    Ok(Command::Cancel(QueryId(id.map_err(|error| syntax(error).with_hint(hint))?)))
 }

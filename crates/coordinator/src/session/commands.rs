@@ -1,0 +1,11 @@
+//! The statements that need queries or the cluster, a module each. Each is given a
+//! [`Context`](super::context::Context), and no session. Their syntax is in [`statement`](super::statement).
+
+pub mod cancel;
+pub mod create_view;
+pub mod definitions;
+pub mod export;
+pub mod maintenance;
+pub mod prepare;
+pub mod vacuum;
+pub mod write;

@@ -1,0 +1,103 @@
+//! The statements that write a stored table's files: `CREATE TABLE`, `INSERT`, `UPDATE`, `DELETE`,
+//! `MERGE`, `COPY … FROM`, and an `ALTER TABLE` that writes its table again.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use pivotwell_catalog::{AsOf, Change, Table};
+use pivotwell_protocol::Result;
+
+use crate::session::context::Context;
+use crate::session::gathering::ComputedRows;
+use crate::session::history::Record;
+use crate::session::outcome::Done;
+use crate::session::statement::Command;
+use crate::session::stored_limit::StoredLimit;
+use crate::session::writes::{Staged, Writing};
+use crate::session::{Parameter, Statement, replacing};
+
+/// A write that has made its edits. Its transaction has yet to take the rest.
+pub struct Made {
+    pub done: Done,
+    pub staged: Staged,
+    /// The table to which it only adds rows.
+    pub appended: Option<Arc<Table>>,
+    pub computed: Option<ComputedRows>,
+}
+
+/// If it `may_gather`, a small insert computes its rows and writes no file. It goes on with the
+/// `record` of an earlier try.
+pub async fn run(
+    context: &Context<'_>,
+    statement: &Statement,
+    parameters: Vec<Parameter>,
+    may_gather: bool,
+    record: Option<Record>,
+) -> Result<Made> {
+    if let Some(deed) = statement.command.administrators_deed() {
+        let catalog = context.tables.catalog().clone();
+        context.engine.threads.finish(async move { catalog.require_admin(deed) }).await?;
+    }
+    let mut writer = match record {
+        Some(record) => context.writer_for(record),
+        None => context.writer(statement).await?,
+    };
+    let catalog = context.tables.catalog().clone();
+    let (mut as_of, mut notice, mut limit, planning) = (
+        AsOf::default(),
+        None,
+        None,
+        context.request(statement, parameters).plan_write(may_gather).boxed(),
+    );
+    let planned = writer.plan(async {
+        let latest = async move {
+            catalog.refresh()?;
+            Ok(AsOf { revision: catalog.revision(), directory: catalog.directory()? })
+        };
+        as_of = writer.engine.threads.run(latest).await?;
+        let planned = planning.await?;
+        if let Some(Writing { change: change @ Change::Create { replace: true, .. }, .. }) =
+            &planned
+        {
+            let (catalog, change) = (writer.tables.catalog().clone(), change.clone());
+            let comparing = async move { replacing::notice(&change, &catalog) };
+            notice = writer.engine.threads.run(comparing).await?;
+        }
+        if let Some(Writing { change, rows, computed, .. }) = &planned
+            && (rows.is_some() || computed.is_some())
+        {
+            let (change, author, catalog, engine) = (
+                change.clone(),
+                context.actor(),
+                writer.tables.catalog().clone(),
+                context.engine.clone(),
+            );
+            let asking =
+                async move { StoredLimit::for_write(&change, &author, &catalog, &engine.quotas) };
+            limit = writer.engine.threads.run(asking).await?;
+        }
+        Ok(planned)
+    });
+    let planned = planned.await;
+    writer.limit = limit;
+    let writing = planned.as_ref().ok().and_then(Option::as_ref);
+    let verb = writing.and_then(Writing::verb);
+    let appended = match writing {
+        Some(Writing { change: Change::Append(table), .. }) => Some(table.clone()),
+        _ => None,
+    };
+    let computed = writing.zip(appended.clone()).and_then(|(it, table)| {
+        Some(ComputedRows { rows: it.computed.clone()?, table, layout: it.layout.clone() })
+    });
+    let mut staged = writer.run_as_of(as_of, planned).await?;
+    let rows = staged.unrecorded.rows;
+    let tag = match (&statement.command, verb) {
+        (Command::Load(_), _) => format!("COPY {rows}"),
+        (Command::AlterColumns, _) => "ALTER TABLE".into(),
+        (_, Some(verb)) => format!("{verb} {rows}"),
+        (_, None) => "CREATE TABLE".into(),
+    };
+    let notice = notice.filter(|_| context.variables.wants_notices());
+    let returned = staged.returned.take().map(Box::new);
+    Ok(Made { done: Done { notice, returned, ..Done::tagged(tag) }, staged, appended, computed })
+}
