@@ -17,9 +17,9 @@ import pytest
 PLANS = {
     "planned": {},
     "shuffled": {"adaptive": "off", "join_strategy": "shuffle", "join_order": "written"},
-    "in_place": {"adaptive": "off", "join_strategy": "in_place"},
+    "in_place": {"adaptive": "off", "join_strategy": "in_place", "plan_cache": "off"},
     "chaos": {"pivot_chaos": 1},
-    "one_task": {"single_task": "on"},
+    "one_task": {"single_task": "on", "plan_cache": "on"},
 }
 
 

@@ -11,6 +11,7 @@ mod batch;
 mod changed_rows;
 mod clustering;
 mod commands;
+mod commit;
 mod context;
 mod cursors;
 mod ddl;
@@ -30,6 +31,7 @@ mod planning;
 mod prepared;
 mod query;
 mod quotas;
+mod reading;
 mod replacing;
 mod reports;
 mod request;
@@ -66,7 +68,6 @@ use answer::text_schema;
 pub use answer::{Answer, Position, RestoredReaders, SavedAnswer, unread};
 pub use apart::{Relation, ReturnedCheck};
 pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
-use clustering::is_rows_sorted;
 use commands::maintenance::{self, INCOMPLETE_TABLES};
 use commands::{cancel, create_view, definitions, export, prepare, vacuum};
 use context::{Client, Context};
@@ -100,7 +101,7 @@ use writes::Unrecorded;
 use crate::logins::Admission;
 use crate::memory::Meter;
 pub use crate::peers::TIME_TO_RETURN;
-use crate::storage::Proof;
+use crate::storage::{Proof, Retry};
 
 pub struct Session {
     engine: Arc<Engine>,
@@ -311,12 +312,12 @@ impl Session {
         loop {
             let proof = self.context().await_catalog(statement).await?;
             let description = self.describe_by_catalog(statement, declared.clone()).await;
-            if description.as_ref().is_err_and(is_rows_sorted) {
+            if Retry::after(&description) == Some(Retry::RowsSorted) {
                 self.context().follow_sorted_rows().await?;
                 continue;
             }
             let checked = self.context().check_catalog(statement, proof).await;
-            if checked != Err(pivotwell_catalog::unproven()) {
+            if Retry::after(&checked) != Some(Retry::StaleCatalog) {
                 return checked.and(description);
             }
         }

@@ -13,6 +13,7 @@
 //! and writing. The one that has the lease also copies and deletes.
 
 mod catalog_replicas;
+mod commit_result;
 mod committing;
 mod disk_registry;
 mod giving_up;
@@ -45,6 +46,7 @@ use pivotwell_replication::{Activity, Discrepancies, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
 
+pub use self::commit_result::{CommitResult, Retry};
 use self::disk_registry::{DiskRegistry, Member};
 use self::in_transit::InTransit;
 use self::local_record::LocalRecordFile;

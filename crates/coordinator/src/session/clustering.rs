@@ -12,23 +12,20 @@ use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use pivotwell_catalog::{LocatedRows, Table, row_conflict, rows_sorted};
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::Result;
 use pivotwell_snapshot::{FilePiece, FileTree, RowSet, RowsByFile};
 use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedRwLockReadGuard;
 
 use super::context::Context;
 use super::{Engine, Interrupt};
+use crate::storage::{CommitResult, Retry};
 
 /// A sort that deletes have overtaken so often makes those of its own coordinator wait.
 const TRIES_BEFORE_LOCKING: usize = 3;
 const MOST_TRIES: usize = 200;
 /// They travel in the program of one query.
 const ROWS_LOOKED_UP_AT_ONCE: usize = 2 << 20;
-
-pub(super) fn is_rows_sorted(error: &Error) -> bool {
-    error.detail == rows_sorted().detail
-}
 
 impl Engine {
     /// The transaction of `tables` has sorted the `old` files. `commit` tries to commit it.
@@ -37,7 +34,7 @@ impl Engine {
         tables: &Tables,
         table: &Arc<Table>,
         old: &FileTree,
-        commit: impl Fn() -> BoxFuture<'static, Result<()>>,
+        commit: impl Fn() -> BoxFuture<'static, CommitResult>,
     ) -> Result<()> {
         let written = tables.catalog().written_to(table).unwrap_or_default().files;
         let sorted: FileTree =
@@ -47,8 +44,8 @@ impl Engine {
             let (mut carried_over, mut _exclusive) = (RowSet::new(), None);
             for tries in 0..MOST_TRIES {
                 match commit().await {
-                    Err(error) if is_rows_sorted(&error) => {}
-                    outcome => return outcome,
+                    CommitResult::Retry(Retry::RowsSorted, _) => {}
+                    result => return result.into_result(),
                 }
                 if tries == TRIES_BEFORE_LOCKING {
                     _exclusive = Some(lock.write().await);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 
 use arrow::compute::concat_batches;
-use pivotwell_catalog::{AsOf, Author, Change, Layout, Scope, Table, is_conflict, not_gathered};
+use pivotwell_catalog::{AsOf, Author, Change, Layout, Scope, Table, not_gathered};
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 use tokio::sync::oneshot;
 
@@ -22,7 +22,7 @@ pub use self::queues::{ComputedRows, Gathering, MOST_INSERT_BYTES};
 use super::context::Context;
 use super::writes::{Staged, Writing};
 use super::{Engine, Interrupt};
-use crate::storage::lost_file;
+use crate::storage::{CommitResult, Retry};
 
 impl Context<'_> {
     /// Commits a transaction whose one statement has these `computed` rows.
@@ -31,7 +31,7 @@ impl Context<'_> {
         computed: ComputedRows,
         author: Option<Author>,
         term: Option<Term>,
-    ) -> Result<()> {
+    ) -> CommitResult {
         let ComputedRows { table, layout, rows } = computed;
         let ((outcome, mut ended), is_decided) = (oneshot::channel(), Arc::<AtomicBool>::default());
         let (user, transaction) =
@@ -46,12 +46,12 @@ impl Context<'_> {
         }
         let ended = match self.interrupt.guard(async { Ok((&mut ended).await) }).await {
             Ok(ended) => ended,
-            Err(interruption) if !is_decided.swap(true, AcqRel) => return Err(interruption),
+            Err(interruption) if !is_decided.swap(true, AcqRel) => return interruption.into(),
             Err(_) => ended.await,
         };
-        ended.map_err(|_| {
-            Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "a commit has no outcome")
-        })?
+        ended.unwrap_or_else(|_| {
+            Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "a commit has no outcome").into()
+        })
     }
 }
 
@@ -61,7 +61,8 @@ impl Engine {
             let (engine, table, layout) = (self.clone(), table.clone(), layout.clone());
             // In a task of its own, so that the queue is still served after a panic.
             let _ = tokio::spawn(async move {
-                let outcome = engine.commit_group(table, layout, &group).await;
+                let outcome =
+                    engine.commit_group(table, layout, &group).await.unwrap_or_else(Into::into);
                 group.into_iter().for_each(|member| _ = member.outcome.send(outcome.clone()));
             })
             .await;
@@ -73,7 +74,7 @@ impl Engine {
         table: Arc<Table>,
         layout: Layout,
         group: &[Member],
-    ) -> Result<()> {
+    ) -> Result<CommitResult> {
         let tables = self.tables.begin(Scope::Statement);
         let (catalog, batches) =
             (tables.catalog().clone(), Vec::from_iter(group.iter().map(|it| it.rows.clone())));
@@ -94,12 +95,15 @@ impl Engine {
         let mut committing = self.storage.committing(catalog, Vec::from_iter(write));
         committing.gathered = group.iter().map(|member| member.transaction.clone()).collect();
         let outcome = match group.iter().any(|member| member.is_decided.swap(true, AcqRel)) {
-            true => Err(not_gathered()),
+            true => not_gathered().into(),
             false => committing.commit(None, Some(unrecorded.record.owned.term)).await,
         };
-        let error = outcome.clone().err();
+        let error = outcome.clone().into_result().err();
         tokio::spawn(async move { unrecorded.record(error.as_ref()).await });
-        outcome
-            .map_err(|it| if is_conflict(&it) || it == lost_file() { not_gathered() } else { it })
+        Ok(if outcome.retry().is_some_and(|it| it != Retry::StaleCatalog) {
+            not_gathered().into()
+        } else {
+            outcome
+        })
     }
 }

@@ -125,7 +125,7 @@ impl Engine {
         };
         let outcome = match sorts {
             true => self.commit_sort(&tables, &table, old.files(), commit).await,
-            false => commit().await,
+            false => commit().await.into_result(),
         };
         let _ = unrecorded.record(outcome.as_ref().err()).await;
         outcome

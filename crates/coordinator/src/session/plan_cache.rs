@@ -11,7 +11,7 @@ mod plan;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use chrono::{DateTime, TimeDelta};
+use chrono::DateTime;
 use datafusion::execution::cache::lru_queue::LruQueue;
 use parking_lot::Mutex;
 use pivotwell_dialect::StartTimes;
@@ -19,27 +19,21 @@ use pivotwell_protocol::Settings;
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::remote::TableServer;
 
-pub use self::pattern::MOST_KEYS;
-use self::pattern::Pattern;
-use self::plan::PreparedPlan;
+pub use self::pattern::{MOST_KEYS, Pattern};
+pub use self::plan::PreparedPlan;
 use super::Statement;
 use super::jobs::Inputs;
 use super::pg_catalog::Viewer;
-use super::planning::Planning;
-use super::request::marker_of;
 use super::statement::{Command, Place};
+use super::variables::Shortcut;
 
 const MOST_PATTERNS: usize = 4096;
-/// Of a plan's program. The rest of a plan is in proportion, so the cache takes some 100 MiB at most.
-const LARGEST_PROGRAM: usize = 16 << 10;
 /// Of a statement's text together with its session's settings.
 const LONGEST_NAME: usize = 6 << 10;
 /// Preparing takes two plans, so it waits for this many runs. The wait doubles each time that it has not
 /// paid, as for a table that changes all the time.
 const RUNS_BEFORE_PREPARING: u64 = 3;
 const USES_THAT_PAY: u64 = 4;
-/// The first key of each of the two plans. They fit a `smallint`.
-const STAND_INS: [i64; 2] = [32_103, 32_411];
 
 /// All that an entry is found by, encoded.
 type Name = Arc<[u8]>;
@@ -56,6 +50,16 @@ struct Entry {
     runs: u64,
     vain_tries: u32,
 }
+
+pub enum Found<'a> {
+    Nothing,
+    Unknown(Unknown),
+    Due(Due, Pattern<'a>),
+    Hit(Hit),
+}
+
+/// A statement that has run as a lookup often enough to have its plan prepared now.
+pub struct Due(Arc<Mutex<Entry>>);
 
 /// A statement that has a prepared plan.
 pub struct Hit {
@@ -92,26 +96,42 @@ impl PlanCache {
         }
     }
 
-    /// Prepares the statement's plan first, if it has run as a lookup often enough.
-    pub async fn find(&self, planning: &Planning) -> Result<Hit, Option<Unknown>> {
-        let Inputs { statement, parameters, viewer } = &*planning.inputs;
+    /// A query that `is_repeatable` is held to a snapshot, or notes its files for one.
+    pub fn find<'a>(&self, inputs: &'a Inputs, is_repeatable: bool) -> Found<'a> {
+        let Inputs { statement, parameters, viewer } = inputs;
+        let mode = viewer.variables.plan_cache;
         // Whoever changes a setting wants to see what the planner makes of this very query.
-        let is_ordinary = viewer.variables.settings == Settings::default()
+        let is_ordinary = mode.or(viewer.variables.settings == Settings::default())
             && statement.command == Command::Query(Place::Cluster)
-            && planning.snapshot.is_none()
-            && planning.listings.is_none()
+            && !is_repeatable
             && !statement.may_act;
-        let pattern = is_ordinary.then(|| Pattern::of(&statement.text, parameters)).flatten();
-        let pattern = pattern.ok_or(None)?;
-        let name = name_of(&(&pattern, without_text(statement), of_any_session(viewer)));
-        let name = name.ok_or(None)?;
-        let entry = self.plans.lock().get(&name).cloned().ok_or(Some(Unknown(name)))?;
-        if entry.lock().count_run() {
-            let plan = prepare(planning, &pattern).await.ok_or(None)?;
-            entry.lock().plan = Some(Arc::new(plan));
+        let named = is_ordinary
+            .then(|| Pattern::of(&statement.text, parameters))
+            .flatten()
+            .and_then(|pattern| {
+                Some((
+                    name_of(&(&pattern, without_text(statement), of_any_session(viewer)))?,
+                    pattern,
+                ))
+            });
+        let Some((name, pattern)) = named else { return Found::Nothing };
+        let known = self.plans.lock().get(&name).cloned();
+        let entry = match known {
+            Some(entry) => entry,
+            None if mode == Shortcut::On => {
+                let entry = Arc::<Mutex<Entry>>::default();
+                put(&mut self.plans.lock(), name, entry.clone());
+                entry
+            }
+            None => return Found::Unknown(Unknown(name)),
+        };
+        let is_due = entry.lock().count_run();
+        let plan = entry.lock().plan.clone();
+        match plan {
+            Some(plan) => Found::Hit(Hit { entry, plan, keys: pattern.keys }),
+            None if mode.or(is_due) => Found::Due(Due(entry), pattern),
+            None => Found::Nothing,
         }
-        let plan = entry.lock().plan.clone().ok_or(None)?;
-        Ok(Hit { entry, plan, keys: pattern.keys })
     }
 
     /// Only lookups are prepared. Any other query gains more by the statistics of its own keys.
@@ -135,46 +155,23 @@ impl Entry {
     }
 }
 
-impl Hit {
-    /// The query and its columns. `None` if it must be planned after all. It waits for the catalog.
-    pub async fn bind(
-        self,
-        planning: &Planning,
-        tables: &mut TableServer,
-    ) -> Option<(Lowered, SchemaRef)> {
-        let lowered = self.plan.bind(&self.keys, tables).await;
-        match lowered {
-            Some(_) => _ = planning.engine.metrics.plans_reused.inc(),
-            None => {
-                let mut entry = self.entry.lock();
-                (entry.plan, entry.runs) = (None, 0);
-            }
-        }
-        Some((lowered?, self.plan.columns.clone()))
+impl Due {
+    pub fn keep(self, plan: PreparedPlan, keys: Vec<i64>) -> Hit {
+        let plan = self.0.lock().plan.insert(Arc::new(plan)).clone();
+        Hit { entry: self.0, plan, keys }
     }
 }
 
-/// Plans twice, with other keys and at another time. Unless the one plan becomes the other by a change
-/// of keys, it holds more than the sandbox knew of, such as the seed of a sample.
-async fn prepare(planning: &Planning, pattern: &Pattern<'_>) -> Option<PreparedPlan> {
-    let mut inputs =
-        Inputs { parameters: pattern.parameters.clone(), ..(*planning.inputs).clone() };
-    let lower = async |inputs: &Inputs, first| {
-        let mut inputs = inputs.clone();
-        inputs.statement.text = pattern.text_with(marker_of(first)).into();
-        let planning = Planning { inputs: Arc::new(inputs), ..planning.clone() };
-        planning.lower_for_any_keys(first).await.ok()
-    };
-    let [keys, other_keys] =
-        STAND_INS.map(|first| Vec::from_iter((first..).take(pattern.keys.len())));
-    let (query, lowered, columns, dependencies) = lower(&inputs, STAND_INS[0]).await?;
-    let plan = PreparedPlan::new((query, &lowered), columns, dependencies, &keys)?;
-    let program = plan.with_keys(lowered, &other_keys)?.program.encode();
-    (program.len() <= LARGEST_PROGRAM).then_some(())?;
-    let later = inputs.viewer.times.statement + TimeDelta::microseconds(47_111_111_111_111);
-    inputs.viewer.times = StartTimes { transaction: later, statement: later };
-    let (_, other, columns, _) = lower(&inputs, STAND_INS[1]).await?;
-    (other.program.encode() == program && columns == plan.columns).then_some(plan)
+impl Hit {
+    /// The query and its columns. `None` if it must be planned after all. It waits for the catalog.
+    pub async fn bind(self, tables: &mut TableServer) -> Option<(Lowered, SchemaRef)> {
+        let lowered = self.plan.bind(&self.keys, tables).await;
+        if lowered.is_none() {
+            let mut entry = self.entry.lock();
+            (entry.plan, entry.runs) = (None, 0);
+        }
+        Some((lowered?, self.plan.columns.clone()))
+    }
 }
 
 /// A plan that reads any of what is left out here is not kept.

@@ -8,8 +8,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Change, FullNames, Reading, Reads, WholeRead, WriteSource};
-use pivotwell_dialect::barrier::conceal;
+use pivotwell_catalog::{FullNames, Reads, WholeRead};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::Tables;
@@ -21,12 +20,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Parameter;
 use super::answer::Source;
 use super::history::{LateRecord, Record, abandoned};
-use super::jobs::{Inputs, Job, NewTable, SentWrite, Task};
+use super::jobs::{Inputs, Job, Task};
 use super::pg_catalog::Assignment;
 use super::reports::Report;
-use super::statement::{Command, Place};
 use super::transaction::Snapshot;
-use super::writes::Writing;
 use super::{Engine, Statement};
 use crate::sandbox::{Death, Lease, Occupant, Turn, decode};
 
@@ -69,13 +66,6 @@ struct RowSink {
     /// One permit for each of [`ROWS_AHEAD_BYTES`].
     room: Arc<Semaphore>,
     has_sent: bool,
-}
-
-/// Of a query's rows.
-#[derive(Clone, Copy, PartialEq)]
-enum Receiver {
-    Client,
-    File,
 }
 
 enum Wanted {
@@ -145,60 +135,8 @@ impl Planning {
         .await
     }
 
-    pub async fn explain(self) -> Result<String> {
-        if self.inputs.statement.place() != Some(Place::Cluster) {
-            return self.run(Task::Explain, |text, _| Ok(text)).await;
-        }
-        let (driver, settings) = (self.engine.driver.clone(), self.settings());
-        let (ordering, _wanted) = self.engine.ordering(&self.inputs.viewer.identity.name);
-        self.lower_then(Receiver::Client, move |lowered, _| {
-            lowered.outline.map_or_else(|| driver.explain(lowered.query, settings, &ordering), Ok)
-        })
-        .await
-    }
-
-    /// Starts it on the cluster.
-    pub async fn submit(mut self, record: &Record) -> Result<(SchemaRef, Source)> {
-        self.whole_read = record.whole_read.clone();
-        let (engine, settings, id) = (self.engine.clone(), self.settings(), record.id);
-        let user = self.inputs.viewer.identity.name.clone();
-        engine.driver.check_room_for(&user)?;
-        let (ordering, _wanted) = engine.ordering(&user);
-        // Unboxed, this future makes a session's too deep for the compiler to check.
-        let (hit, unknown) = match engine.plan_cache.find(&self).boxed().await {
-            Ok(hit) => (Some(hit), None),
-            Err(unknown) => (None, unknown),
-        };
-        let submit = move |lowered: Lowered, schema| {
-            engine.tables.note_counts(id, &lowered.counted);
-            let running = engine.driver.submit(id, user, lowered, settings, &ordering)?;
-            if let Some(unknown) = unknown.filter(|_| running.is_lookup()) {
-                engine.plan_cache.note_lookup(unknown);
-            }
-            Ok((schema, Source::Cluster(Box::new(running))))
-        };
-        let Some(hit) = hit else { return self.lower_then(Receiver::Client, submit).await };
-        let engine = self.engine.clone();
-        let core = engine.sandboxes.core(&self.inputs.viewer.identity.name).await?;
-        let binding = engine.threads.run(async move {
-            let reader = self.inputs.viewer.identity.clone();
-            let mut tables = TableServer::new(self.tables.clone(), reader);
-            Ok(match hit.bind(&self, &mut tables).await {
-                Some((lowered, schema)) => {
-                    self.note_query(&tables, &lowered, Receiver::Client);
-                    Ok(submit(lowered, schema)?)
-                }
-                None => Err((self, submit)),
-            })
-        });
-        match core.spend_on(binding.boxed()).await? {
-            Ok(started) => Ok(started),
-            Err((unplanned, submit)) => unplanned.lower_then(Receiver::Client, submit).await,
-        }
-    }
-
     /// The query without and with its files, its columns, and what it has learned of the catalog.
-    pub async fn lower_for_any_keys(
+    pub(super) async fn lower_for_any_keys(
         self,
         first: i64,
     ) -> Result<(SentQuery, Lowered, SchemaRef, Dependencies)> {
@@ -209,65 +147,6 @@ impl Planning {
             Ok((query.clone(), tables.restore(query)?, schema, std::mem::take(&mut *noted.lock())))
         };
         conversation.hold(wanted, restore).await
-    }
-
-    /// A query for the cluster, whatever it reads, and its columns.
-    pub async fn lower(mut self, record: &Record) -> Result<(Lowered, SchemaRef)> {
-        self.whole_read = record.whole_read.clone();
-        self.lower_then(Receiver::File, |lowered, schema| Ok((lowered, schema))).await
-    }
-
-    /// `None` if the table exists, and the statement is content with that.
-    pub async fn plan_write(self, may_gather: bool) -> Result<Option<Writing>> {
-        let restore = |write: SentWrite, tables: &TableServer| {
-            let SentWrite {
-                creates,
-                layout,
-                rows,
-                if_not_exists,
-                modifying,
-                returning,
-                computed,
-                views,
-                added_columns,
-            } = write;
-            let change = match creates {
-                Some(NewTable { definition, alters: Some((old, changes)), .. }) => {
-                    let (layout, reason) = (layout.clone(), pivotwell_catalog::Refill::Alter);
-                    Change::Refill { old, definition, layout, reason, changes }
-                }
-                Some(NewTable { definition, replace, keeps_copies, .. }) => Change::Create {
-                    definition,
-                    layout: layout.clone().into(),
-                    replace,
-                    keeps_copies,
-                },
-                None => Change::Append(tables.written()?),
-            };
-            let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
-            let returning = returning.map(|SentSchema(columns)| columns);
-            if let Some(rows) = rows.as_ref().filter(|_| returning.is_some()) {
-                // The client keeps these rows, even if the write is rolled back to a savepoint.
-                tables.note_query(&rows.query, Reading::Rows);
-            }
-            let read = sources_of(&change, rows.as_ref(), tables);
-            Ok(Writing {
-                change,
-                layout,
-                rows,
-                if_not_exists,
-                modifying,
-                returning,
-                computed: computed.map(|it| it.0),
-                read,
-                views,
-                added_columns,
-            })
-        };
-        self.run(Task::PlanWrite { may_gather }, move |write: Option<_>, tables| {
-            write.map(|write| restore(write, tables)).transpose()
-        })
-        .await
     }
 
     /// Fails only if planning the definition of a table would harm whoever does it.
@@ -295,45 +174,7 @@ impl Planning {
         Ok((schema, Source::Coordinator(batches, late)))
     }
 
-    fn settings(&self) -> pivotwell_protocol::Settings {
-        self.inputs.viewer.variables.settings.clone()
-    }
-
-    /// The transaction rests on the rows that a client or a file gets.
-    fn note_query(
-        &self,
-        tables: &TableServer,
-        Lowered { query, .. }: &Lowered,
-        receiver: Receiver,
-    ) {
-        let statement = &self.inputs.statement;
-        if statement.is_internal || matches!(statement.command, Command::Explain { .. }) {
-            return;
-        }
-        let is_summary = receiver == Receiver::Client && query.is_summary();
-        let reading = if is_summary { Reading::Summary } else { Reading::Rows };
-        let _ = self.whole_read.set(tables.note_query(query, reading));
-    }
-
-    async fn lower_then<U: Send + 'static>(
-        self,
-        receiver: Receiver,
-        finish: impl FnOnce(Lowered, SchemaRef) -> Result<U> + Send + 'static,
-    ) -> Result<U> {
-        let (planning, catalog) = (self.clone(), self.engine.catalog().clone());
-        let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
-            let lowered = tables.restore(query)?;
-            let checked = planning.snapshot.iter().try_for_each(|it| {
-                it.check(&catalog, &tables.read(), lowered.program.takes_a_sample())
-            });
-            checked.map_err(|it| if lowered.outline.is_some() { conceal(it, None) } else { it })?;
-            planning.note_query(tables, &lowered, receiver);
-            finish(lowered, schema)
-        };
-        self.run(Task::Lower, restore).await
-    }
-
-    async fn run<T: DeserializeOwned, U: Send + 'static>(
+    pub(super) async fn run<T: DeserializeOwned, U: Send + 'static>(
         self,
         task: Task,
         finish: impl FnOnce(T, &TableServer) -> Result<U> + Send + 'static,
@@ -352,19 +193,6 @@ impl Planning {
         conversation.tables.uploaded = self.inputs.statement.uploaded_files();
         Conversation { planning: Some(self), ..conversation }
     }
-}
-
-/// The tables that a write may read, to make `change` from `rows`.
-fn sources_of(change: &Change, rows: Option<&Lowered>, tables: &TableServer) -> Vec<WriteSource> {
-    let whole = rows.map(|it| it.query.tables_read_whole()).unwrap_or_default();
-    // Its own rows stay in it, and would go with it.
-    let target = (!matches!(change, Change::Create { .. })).then(|| &change.definition().name);
-    let sources = tables.read().into_iter().map(|table| {
-        let name = &table.definition.name;
-        let is_copied = target != Some(name) && whole.iter().any(|it| it.name == *name);
-        WriteSource { table, is_copied }
-    });
-    sources.collect()
 }
 
 impl Conversation {

@@ -13,6 +13,7 @@ mod log;
 mod modes;
 mod origin;
 mod remaking;
+mod retry;
 mod saved;
 mod snapshot;
 mod uncommitted;

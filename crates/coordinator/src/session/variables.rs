@@ -41,6 +41,8 @@ pub struct Variables {
     /// which was not measured. Turn it on for users or tools whose answers are useless when late.
     pub statement_timeout: Option<Duration>,
     pub arrow_numeric: ArrowNumeric,
+    pub plan_cache: Shortcut,
+    pub gather_inserts: Shortcut,
     /// Those of the open transaction.
     pub transaction: Option<Modes>,
     default_modes: Modes,
@@ -67,6 +69,23 @@ pub enum ArrowNumeric {
     Decimal256,
     /// The struct of one text that it is in plans.
     Exact,
+}
+
+/// Whether to take a shortcut that changes no answer. Tests force each both ways.
+#[derive(Clone, Copy, Default, PartialEq, Display, FromStr, Serialize, Deserialize)]
+#[display(rename_all = "lowercase")]
+pub enum Shortcut {
+    #[default]
+    Auto,
+    On,
+    Off,
+}
+
+impl Shortcut {
+    /// Whether to take it, given whether it `would_pay`.
+    pub fn or(self, would_pay: bool) -> bool {
+        self == Self::On || self == Self::Auto && would_pay
+    }
 }
 
 impl ArrowNumeric {
@@ -182,6 +201,18 @@ const VARIABLES: &[Variable] = &[
         "auto, on or off",
         |all, text| text.parse().ok().map(|to| all.settings.single_task = to),
         |all| all.settings.single_task.to_string(),
+    ),
+    typed(
+        "pivotwell.plan_cache",
+        "auto, on or off",
+        |all, text| text.parse().ok().map(|to| all.plan_cache = to),
+        |all| all.plan_cache.to_string(),
+    ),
+    typed(
+        "pivotwell.gather_inserts",
+        "auto, on or off",
+        |all, text| text.parse().ok().map(|to| all.gather_inserts = to),
+        |all| all.gather_inserts.to_string(),
     ),
     typed(
         "pivotwell.pivot_chaos",

@@ -1,4 +1,5 @@
-//! Commits a transaction, with the files of all its writes.
+//! The one commit. Every change passes it: a client's transaction, a group of gathered inserts and a
+//! compaction alike.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,8 +9,8 @@ use pivotwell_catalog::{Author, Catalog, Commit, disks_changed, missing_commit, 
 use pivotwell_protocol::{Error, Result, Term, WriteId};
 use pivotwell_snapshot::WrittenFile;
 
-use super::Storage;
 use super::writing::Write;
+use super::{CommitResult, Storage};
 
 const WRITES_SECURED_AT_ONCE: usize = 16;
 
@@ -56,7 +57,7 @@ impl Committing {
     }
 
     /// Goes on to its end, whether or not anyone waits. `term` is that of a query that ends with it.
-    pub async fn commit(mut self, author: Option<Author>, term: Option<Term>) -> Result<()> {
+    pub async fn commit(mut self, author: Option<Author>, term: Option<Term>) -> CommitResult {
         let committing = tokio::spawn(async move {
             let mut is_in_doubt = false;
             let outcome = loop {
@@ -80,7 +81,11 @@ impl Committing {
             outcome?;
             self.storage.confirm_changes().await
         });
-        committing.await.map_err(Error::internal)?
+        committing
+            .await
+            .map_err(Error::internal)
+            .flatten()
+            .map_or_else(Into::into, |()| CommitResult::Committed)
     }
 
     async fn try_to_commit(&mut self, author: &Option<Author>, term: Option<Term>) -> Result<()> {

@@ -3,11 +3,13 @@
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Author, Catalog, Layout, Table};
-use pivotwell_protocol::{Result, Term};
+use pivotwell_protocol::Term;
 use std::collections::hash_map::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use tokio::sync::oneshot;
+
+use crate::storage::CommitResult;
 
 /// With fewer statements writing at once, each writes its own file, and has its own profile.
 const LEAST_WRITERS: usize = 5;
@@ -39,7 +41,7 @@ pub(super) struct Member {
     pub(super) transaction: (Catalog, Option<Author>, Option<Term>),
     /// Set by whoever is first: its session to withdraw it, or the task to commit it.
     pub(super) is_decided: Arc<AtomicBool>,
-    pub(super) outcome: oneshot::Sender<Result<()>>,
+    pub(super) outcome: oneshot::Sender<CommitResult>,
 }
 
 impl Gathering {

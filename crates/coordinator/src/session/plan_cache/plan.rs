@@ -30,12 +30,13 @@ struct KeyFilter {
 
 impl PreparedPlan {
     /// `lowered` is `query` with its files, as planned for these `stand_ins`. `None` unless each is the
-    /// key of a scan.
+    /// key of a scan, and the plan suits all keys or `is_forced`.
     pub fn new(
         (query, lowered): (SentQuery, &Lowered),
         columns: SchemaRef,
         dependencies: Dependencies,
         stand_ins: &[i64],
+        is_forced: bool,
     ) -> Option<Self> {
         let mut filters = Vec::new();
         for (key, &stand_in) in stand_ins.iter().enumerate() {
@@ -49,7 +50,7 @@ impl PreparedPlan {
         }
         let values = |it: &KeyFilter| lowered.query.columns[it.column.index()].distinct;
         let are_keys = filters.iter().filter_map(values).all(|values| values >= FEWEST_VALUES);
-        are_keys.then_some(Self { query, columns, dependencies, filters })
+        (are_keys || is_forced).then_some(Self { query, columns, dependencies, filters })
     }
 
     /// The query for these `keys`, on the tables' present files. `None` if the plan no longer holds.
