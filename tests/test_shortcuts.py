@@ -36,6 +36,6 @@ def test_rights_keys_and_unseen_rows_count_either_way(own_cluster, mode):
         has_reused = plans_reused(own_cluster.coordinator) > 0
         assert (has_gathered, has_reused) == (mode == "on",) * 2
 
-        one.execute("BEGIN; CREATE ROLE guest; SET ROLE guest")
+        one.execute("CREATE USER ada SUPERUSER PASSWORD 'x'; CREATE ROLE guest; SET ROLE guest")
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             one.execute("SELECT word FROM t WHERE id = 1")
