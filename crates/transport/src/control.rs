@@ -132,7 +132,7 @@ pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLin
         manifests,
     });
     let serving =
-        socket::serve(listener, routes, usize::MAX).into_stream().filter_map(|()| async move {
+        socket::serve_with_pings(listener, routes).into_stream().filter_map(|()| async move {
             tracing::error!("no longer accepting workers");
             None
         });

@@ -7,6 +7,7 @@
 
 mod call;
 mod client;
+mod connections;
 mod detours;
 mod files;
 mod forward;
@@ -15,6 +16,7 @@ mod server;
 mod shared;
 mod threads;
 mod traffic;
+mod verdict;
 
 use std::borrow::Cow;
 use std::time::Duration;

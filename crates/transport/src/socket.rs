@@ -3,6 +3,7 @@
 //! A process is one node, so it has one membership, and no caller can forget to use it. With it,
 //! every connection between nodes is mutual TLS. Without it, nothing listens beyond loopback.
 
+mod activity;
 mod idle;
 
 use std::io;
@@ -27,6 +28,7 @@ use tonic::transport::server::Connected;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
+use self::activity::Activity;
 use self::idle::{Connection, IdleConnections};
 use crate::certificates::Membership;
 use crate::handshake;
@@ -49,10 +51,12 @@ const BACKLOG: u32 = 4096;
 /// Accepting fails again at once for as long as the process is out of descriptors.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(20);
 
-/// Pings only clear away connections to peers that are gone for good. Whoever waits for a peer
+/// Pings only clear away calls of peers that are gone for good. Whoever waits for a peer
 /// has a much shorter deadline of its own.
 pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(60);
+/// A caller closes a connection that it has not used for this long, before a firewall may forget it.
+pub(crate) const LONGEST_IDLE: Duration = Duration::from_secs(300);
 
 static MEMBERSHIP: OnceLock<Membership> = OnceLock::new();
 static PATIENCE: LazyLock<Mutex<Duration>> = LazyLock::new(|| Pace::default().patience.into());
@@ -108,35 +112,58 @@ async fn bind(address: &str) -> io::Result<TcpListener> {
 }
 
 /// Serves `routes` to the members that reach `listener`, until the future is dropped. It keeps
-/// `most_idle` connections that carry no call.
+/// `most_idle` connections that carry no call, and pings none.
 pub async fn serve(listener: TcpListener, routes: Routes, most_idle: usize) {
+    serve_with(server(), listener, routes, most_idle).await;
+}
+
+/// Like [`serve`], for calls that never end. Their replies may go on being written to a caller that is paused, so
+/// a silent caller is pinged.
+pub(crate) async fn serve_with_pings(listener: TcpListener, routes: Routes) {
+    let mut server = server();
+    server.keep_alive_interval(PING_INTERVAL).keep_alive_timeout(PING_TIMEOUT);
+    serve_with(server, listener, routes, usize::MAX).await;
+}
+
+async fn serve_with(server: Server, listener: TcpListener, routes: Routes, most_idle: usize) {
     let (routes, idle, callers) =
         (routes.prepare(), IdleConnections::new(most_idle), callers(listener));
     match MEMBERSHIP.get().cloned() {
-        Some(membership) => serve_each(handshake::accept(callers, membership), routes, idle).await,
-        None => serve_each(callers.map(|(tcp, _)| tcp), routes, idle).await,
+        Some(membership) => {
+            serve_each(server, handshake::accept(callers, membership), routes, idle).await;
+        }
+        None => serve_each(server, callers.map(|(tcp, _)| tcp), routes, idle).await,
     }
 }
+
+type Server = http2::Builder<TokioExecutor>;
 
 trait Socket: AsyncRead + AsyncWrite + Connected + Unpin + Send + 'static {}
 impl<T: AsyncRead + AsyncWrite + Connected + Unpin + Send + 'static> Socket for T {}
 
 async fn serve_each(
+    server: Server,
     sockets: impl Stream<Item: Socket>,
     routes: Routes,
     idle: Arc<IdleConnections>,
 ) {
     let mut sockets = pin!(sockets);
     while let Some(socket) = sockets.next().await {
-        tokio::spawn(serve_one(socket, routes.clone(), idle.admit()));
+        tokio::spawn(serve_one(server.clone(), socket, routes.clone(), idle.admit()));
     }
 }
 
-async fn serve_one(socket: impl Socket, routes: Routes, connection: Arc<Connection>) {
+async fn serve_one(
+    server: Server,
+    socket: impl Socket,
+    routes: Routes,
+    connection: Arc<Connection>,
+) {
     let (peer, signals) = (socket.connect_info(), connection.signals.clone());
+    let (activity, calls) = (Activity::default(), connection.clone());
     let service = service_fn(move |mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
-        let call = connection.call();
+        let call = calls.call();
         routes.clone().oneshot(request).map_ok(|response| {
             // The call lasts as long as its reply.
             response.map(|body| {
@@ -147,14 +174,20 @@ async fn serve_one(socket: impl Socket, routes: Routes, connection: Arc<Connecti
             })
         })
     });
-    let mut serving = pin!(server().serve_connection(TokioIo::new(socket), service));
-    if signals.close.run_until_cancelled(serving.as_mut()).await.is_none() {
-        serving.as_mut().graceful_shutdown();
-        signals.drop.run_until_cancelled(serving).await;
+    let mut serving = pin!(server.serve_connection(TokioIo::new(activity.watch(socket)), service));
+    let until_closed = async {
+        if signals.close.run_until_cancelled(serving.as_mut()).await.is_none() {
+            serving.as_mut().graceful_shutdown();
+            signals.drop.run_until_cancelled(serving).await;
+        }
+    };
+    tokio::select! {
+        () = until_closed => {}
+        () = activity.until_abandoned(|| connection.has_call()) => {}
     }
 }
 
-fn server() -> http2::Builder<TokioExecutor> {
+fn server() -> Server {
     let mut server = http2::Builder::new(TokioExecutor::new());
     server
         .timer(TokioTimer::new())
@@ -164,9 +197,7 @@ fn server() -> http2::Builder<TokioExecutor> {
         .max_concurrent_streams(None)
         // Cancelling a query resets many streams at once, which must not look like an attack.
         .max_pending_accept_reset_streams(1 << 16)
-        .max_local_error_reset_streams(None)
-        .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_TIMEOUT);
+        .max_local_error_reset_streams(None);
     server
 }
 
@@ -192,7 +223,7 @@ pub(crate) fn callers(listener: TcpListener) -> impl Stream<Item = (TcpStream, S
 }
 
 /// A channel to `address`, a `host:port`. It connects at its first request, and again after a
-/// break. Its work runs on the runtime that calls this.
+/// break. Its work runs on the runtime that calls this. It is pinged only while a call meets silence.
 pub fn connect(address: &str) -> Result<Channel> {
     let endpoint = endpoint(address)?.http2_keep_alive_interval(PING_INTERVAL);
     Ok(open(endpoint.keep_alive_timeout(PING_TIMEOUT), address))

@@ -1,38 +1,29 @@
-//! Fetches replies over one shared connection to each holder. Connections are made when they are
-//! needed, and in a large cluster closed when they have not been for long.
+//! Fetches replies over one shared connection to each holder.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{FlightData, Ticket};
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use http_body_util::BodyExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use pivotwell_exchange::{Frame, OutputStore, Remote, Request};
 use pivotwell_protocol::{Error, Failure, Route, SqlState, Waypoint};
 use tokio::runtime::Handle;
-use tonic::body::Body;
-use tonic::codegen::{Service, http};
-use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
 
 use super::call::{Call, NoReply};
+use super::connections::{Connection, Connections};
 use super::detours::Links;
 use super::shared::SharedReplies;
 use super::{MAX_MESSAGE_BYTES, Traffic, Wanted};
 use crate::{reason_for, socket};
 
-/// This many connections are kept however long they lie idle.
-const FEW_CONNECTIONS: usize = 64;
-const LONGEST_IDLE: Duration = Duration::from_secs(900);
 /// A first packet to a peer can take long, so connections that will be needed are made together.
 pub(super) const CONNECTING_AT_ONCE: usize = 128;
 /// Silence is counted in these.
@@ -42,14 +33,11 @@ pub(super) const DOUBT_AFTER: Duration = Duration::from_millis(300);
 /// Marks the statuses that a server means, as against those that gRPC makes of a broken connection.
 const MEANT: &str = "pivotwell-meant";
 
-/// By holder, each with when it was last asked for.
-type Connections = Mutex<HashMap<String, (Connection, Instant)>>;
-
 /// Cheap to clone. Its streams may be polled on any runtime.
 #[derive(Clone)]
 pub struct Client {
     pub(super) sockets: Handle,
-    connections: Arc<Connections>,
+    connections: Arc<Mutex<Connections>>,
     most_connections: usize,
     pub(super) links: Arc<Mutex<Links>>,
     /// The bytes that it has fetched for other nodes.
@@ -63,9 +51,8 @@ pub struct Client {
 impl Client {
     /// Connections and deadlines run on `sockets`, which should never be kept busy for long.
     pub fn new(sockets: Handle) -> Self {
-        let (connections, links, forwarded, awaited): (Arc<Connections>, _, _, _) =
-            Default::default();
-        sockets.spawn(close_idle(Arc::downgrade(&connections)));
+        let (links, forwarded, awaited) = Default::default();
+        let connections = Connections::start(&sockets);
         let (most_connections, traffic) = (usize::MAX, Arc::default());
         Self {
             sockets,
@@ -140,62 +127,34 @@ impl Client {
     }
 
     pub(super) fn connected(&self) -> Vec<String> {
-        self.connections.lock().keys().cloned().collect()
+        self.connections.lock().open().cloned().collect()
     }
 
     /// From now on, calls to `address` really go to `instead`.
     #[cfg(test)]
     pub(super) fn divert(&self, address: &str, instead: &str) {
-        let connection = self.connection(instead).unwrap();
-        self.connections.lock().insert(address.to_owned(), (connection, Instant::now()));
+        let connect = || Connection::to(instead);
+        self.connections.lock().for_call(address, usize::MAX, Instant::now(), connect).unwrap();
     }
 
     fn connection(&self, holder: &str) -> Result<Connection, String> {
-        let mut connections = self.connections.lock();
-        if let Some((connection, used_at)) = connections.get_mut(holder) {
-            *used_at = Instant::now();
-            return Ok(connection.clone());
-        }
-        if connections.len() >= self.most_connections {
-            let oldest = connections.values().map(|(_, used_at)| *used_at).min();
-            connections.retain(|_, (_, used_at)| Some(*used_at) != oldest);
-        }
-        let _runtime = self.sockets.enter();
-        let channel = socket::connect(holder).map_err(|it| it.message)?;
-        let (arrivals, first_silence) = Default::default();
-        let connection = Connection { channel, arrivals, first_silence, made_at: Instant::now() };
-        connections.insert(holder.to_owned(), (connection.clone(), Instant::now()));
-        Ok(connection)
+        let connect = || {
+            let _runtime = self.sockets.enter();
+            Connection::to(holder)
+        };
+        self.connections.lock().for_call(holder, self.most_connections, Instant::now(), connect)
     }
 
     /// If `peer` has been silent, the next request does not wait for TCP to try again.
     pub fn renew(&self, peer: &str) {
         if self.is_doubted(peer) {
-            let mut connections = self.connections.lock();
-            if connections.get(peer).is_some_and(|(it, _)| it.made_at.elapsed() > DOUBT_AFTER) {
-                connections.remove(peer);
-            }
+            self.connections.lock().close_if(peer, |it| it.made_at.elapsed() > DOUBT_AFTER);
         }
     }
 
     /// Makes the next request connect afresh. TCP may take long to revive a stalled connection.
     fn forget(&self, holder: &str, failed: &Connection) {
-        let mut connections = self.connections.lock();
-        if connections.get(holder).is_some_and(|own| Arc::ptr_eq(&own.0.arrivals, &failed.arrivals))
-        {
-            connections.remove(holder);
-        }
-    }
-}
-
-async fn close_idle(connections: Weak<Connections>) {
-    loop {
-        tokio::time::sleep(LONGEST_IDLE / 4).await;
-        let Some(connections) = connections.upgrade() else { return };
-        let mut connections = connections.lock();
-        if connections.len() > FEW_CONNECTIONS {
-            connections.retain(|_, (_, used_at)| used_at.elapsed() < LONGEST_IDLE);
-        }
+        self.connections.lock().close_if(holder, |it| Arc::ptr_eq(&it.arrivals, &failed.arrivals));
     }
 }
 
@@ -220,7 +179,7 @@ impl Remote for Client {
     fn expect(&self, mut holders: Vec<String>) {
         holders.truncate(self.most_connections);
         let known = self.connections.lock();
-        holders.retain(|holder| !known.contains_key(holder));
+        holders.retain(|holder| known.get(holder).is_none());
         let client = self.clone();
         let connect = move |holder: String| {
             let client = client.clone();
@@ -401,46 +360,5 @@ impl Trouble {
             Code::Unavailable => Self::DeadEnd(status.message().into()),
             _ => Self::Refused(status.message().into()),
         }
-    }
-}
-
-/// A channel that counts the pieces of all its responses as they arrive. So a slow link is not
-/// taken for silence, either within a large frame or while one reply queues behind another.
-#[derive(Clone)]
-struct Connection {
-    channel: Channel,
-    arrivals: Arc<AtomicU64>,
-    /// The count of arrivals at which a call last met silence, and when the first one did so.
-    first_silence: Arc<Mutex<Option<(u64, Instant)>>>,
-    made_at: Instant,
-}
-
-impl Connection {
-    /// Returns how long ago a call first met silence with nothing having arrived since.
-    fn note_silence(&self, arrivals: u64) -> Duration {
-        let mut first = self.first_silence.lock();
-        first.take_if(|(then, _)| *then != arrivals);
-        first.get_or_insert((arrivals, Instant::now())).1.elapsed()
-    }
-}
-
-impl Service<http::Request<Body>> for Connection {
-    type Response = http::Response<Body>;
-    type Error = tonic::transport::Error;
-    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
-
-    fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
-        self.channel.poll_ready(cx)
-    }
-
-    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        let arrivals = Arc::clone(&self.arrivals);
-        let watch = move |body: Body| {
-            Body::new(body.map_frame(move |frame| {
-                arrivals.fetch_add(1, Ordering::Relaxed);
-                frame
-            }))
-        };
-        self.channel.call(request).map_ok(|response| response.map(watch)).boxed()
     }
 }

@@ -15,7 +15,8 @@
 //! feeding itself:
 //!
 //! - Before it asks anybody, a node knocks at the peer's machine. If that answers, the peer is only
-//!   late, and is waited for. The more peers are in doubt, the longer.
+//!   late, and is waited for. The more peers are in doubt, the longer. Others are asked about few late peers at once.
+//! - A detour is taken only after a whole patience without a byte, or once the link is [known to be cut](verdict).
 //! - The direct ping's head start grows with how late such pings have lately been answered.
 //! - Links that no call waits for are checked by knocks, which need nothing of the peer's process.
 //! - Unless a call waits, only a few links are pinged again at once, and a node repeats its searches
@@ -32,8 +33,8 @@ use pivotwell_protocol::LinkHealth;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
-use super::Client;
 use super::client::{CONNECTING_AT_ONCE, DOUBT_AFTER, Trouble};
+use super::{Client, verdict};
 use crate::socket;
 
 /// The direct ping is at least this far ahead of any other, so that a peer which is only busy wins the race.
@@ -52,6 +53,8 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 const TIME_BETWEEN_SURVEYS: Duration = Duration::from_secs(5);
 
 const RETRIES_AT_ONCE: usize = 16;
+/// More peers than this in doubt at once are a sign of load.
+const FEW_PEERS: usize = 4;
 const LATENESS_HALF_LIFE: Duration = Duration::from_secs(10);
 /// The lateness is a mean of about so many pings, so one short cut hardly moves it.
 const LATENESS_SAMPLES: u32 = 8;
@@ -80,7 +83,8 @@ pub(super) struct Links {
     /// Of the last survey, or of the next if one is planned.
     survey_at: Option<Instant>,
     lateness: Lateness,
-    retries: Retries,
+    retries: AtOnce<RETRIES_AT_ONCE>,
+    late_searches: AtOnce<FEW_PEERS>,
 }
 
 /// How long doubted peers that were well have lately taken to answer, and when the last one did.
@@ -103,11 +107,11 @@ impl Lateness {
     }
 }
 
-struct Retries(Arc<Semaphore>);
+struct AtOnce<const MOST: usize>(Arc<Semaphore>);
 
-impl Default for Retries {
+impl<const MOST: usize> Default for AtOnce<MOST> {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(RETRIES_AT_ONCE)))
+        Self(Arc::new(Semaphore::new(MOST)))
     }
 }
 
@@ -150,6 +154,11 @@ impl Links {
             Way::Worker(_) => found_at.elapsed() >= share.max(DETOUR_LASTS),
             _ => found_at.elapsed() >= share,
         })
+    }
+
+    /// How long a knock has before others are asked.
+    fn wait_for_knock(&self) -> Duration {
+        (HEAD_START * self.doubted.len().div_ceil(FEW_PEERS) as u32).min(socket::patience() / 2)
     }
 
     /// How long a peer whose machine answers has before others are asked. One such may be behind a
@@ -276,6 +285,7 @@ impl Client {
     async fn look_after(self, peer: String, link: Arc<Link>) {
         let (mut way, mut length) = (Way::Direct, SHORTEST_ROUND);
         let (retries, mut is_awaited) = (self.links.lock().retries.0.clone(), true);
+        let late_searches = self.links.lock().late_searches.0.clone();
         for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
             let turn = tokio::select! {
                 biased;
@@ -295,21 +305,28 @@ impl Client {
                 if is_awaited || self.links.lock().is_stale(&link) {
                     let head_start = self.links.lock().lateness.head_start(began);
                     let _ = timeout(head_start, ping_ends_as(false)).await;
-                    let is_only_late = self.knows_others()
-                        && matches!(timeout(HEAD_START, socket::knock(&peer)).await, Ok(Ok(())));
+                    let wait = self.links.lock().wait_for_knock();
+                    let mut is_only_late = self.knows_others()
+                        && matches!(timeout(wait, socket::knock(&peer)).await, Ok(Ok(())));
+                    let mut turn = None;
                     if is_only_late {
                         let until = began + self.links.lock().wait_for_late_peer();
                         let _ = timeout_at(until.into(), ping_ends_as(false)).await;
+                        turn = late_searches.acquire().await.ok();
                     }
-                    way = self.search(&peer, &[]).await;
-                    if way.via().is_none() {
+                    let found = self.search(&peer, &[]).await;
+                    drop(turn);
+                    if let Some(via) = found.via().filter(|_| !is_only_late && way == Way::Direct) {
+                        let knock = || socket::knock(&peer).map(|it| it.is_ok());
+                        let ping = || self.ping_through(via, &peer).map(|it| it.is_ok());
+                        is_only_late = !verdict::is_cut(knock, ping).await;
+                    }
+                    // Only a link that is known to be cut is left before a whole patience has passed without a byte.
+                    if is_only_late || found.via().is_none() {
                         ping_ends_as(false).await;
                     }
+                    way = found;
                     self.publish(&link, &way, is_only_late);
-                    // Calls may take the detour, but a late answer would show the link to be whole.
-                    if is_only_late {
-                        ping_ends_as(false).await;
-                    }
                 }
                 self.links.lock().note(&peer, &way);
                 let seems_dead = way == Way::None { isolated: false };

@@ -80,6 +80,10 @@ impl IdleConnections {
 }
 
 impl Connection {
+    pub fn has_call(&self) -> bool {
+        matches!(*self.state.lock(), State::Busy { .. })
+    }
+
     pub fn call(self: &Arc<Self>) -> Call {
         let state = &mut *self.state.lock();
         match *state {

@@ -166,3 +166,12 @@ async fn m8_a_probe_asks_nothing_of_the_peers_process() {
     let (mut knock, _) = peer.accept().await.unwrap();
     assert_eq!(knock.read(&mut [0]).await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn a_peer_whose_machine_answers_gets_no_detour_before_a_whole_patience() {
+    let (pair, third) = Pair::with_detour(1000, LARGE).await;
+    pair.link.send_replace(Link::Paused);
+    let began = std::time::Instant::now();
+    assert_eq!(pair.read().await, Ok(()));
+    assert!(third.client.forwarded_bytes() > 0 && began.elapsed() >= socket::patience());
+}
