@@ -21,6 +21,7 @@ mod recent_reads;
 mod scrub;
 mod seal;
 mod service;
+mod serving;
 mod throttle;
 mod writer;
 
@@ -43,6 +44,7 @@ pub use crate::folder::stored_bytes;
 use crate::hangs::HangDetector;
 pub use crate::reader::QueryReader;
 use crate::recent_reads::RecentReads;
+use crate::serving::Serving;
 pub use crate::throttle::Busy;
 use crate::throttle::Throttle;
 
@@ -62,7 +64,8 @@ struct Shared {
     network: Handle,
     throttle: Arc<Throttle>,
     unanswered: Mutex<HashMap<DiskId, Instant>>,
-    recent_reads: RecentReads,
+    recent_reads: Arc<RecentReads>,
+    serving: Arc<Serving>,
 }
 
 impl FileStore {
@@ -86,6 +89,8 @@ impl FileStore {
         let (run, unanswered) = (rand::random(), Mutex::default());
         let hangs = HangDetector::start(&network);
         let recent_reads = RecentReads::new(cache_bytes);
+        network.spawn(RecentReads::sweep_often(Arc::downgrade(&recent_reads)));
+        let serving = Serving::new(network.metrics().num_workers());
         let shared = Arc::new(Shared {
             folder,
             hangs,
@@ -95,6 +100,7 @@ impl FileStore {
             throttle,
             unanswered,
             recent_reads,
+            serving,
         });
         scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
         Ok(Self(shared))

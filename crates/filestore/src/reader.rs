@@ -1,9 +1,10 @@
 //! Reads a stored file for a scan: from this disk if it can, and else from any other holder.
 //!
 //! Every read falls back on its own, so a scan goes on through a damaged block or a holder's death.
-//! Nor does it wait to learn that a holder is unreachable: one that is slow to answer is raced.
+//! Nor does it wait to learn that a holder is unreachable: one that is slow to answer is raced, if the other holder
+//! [consents](crate::serving).
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,12 +20,15 @@ use pivotwell_protocol::{
     Error, Failure, File, FileId, FileRequest, Holder, QueryId, Result, Route, SqlState, Stored,
     Urgency, Waypoint,
 };
+use tokio::sync::OnceCell;
 
 use crate::FileStore;
-use crate::recent_reads::LONGEST_RANGE_BYTES;
+use crate::recent_reads::SHORT_RANGE_BYTES;
 use crate::seal::Sealed;
+use crate::serving::is_refusal;
 
-const BEFORE_ASKING_ANOTHER: Duration = Duration::from_millis(200);
+/// The wait doubles with each refusal, up to the second of these.
+const BEFORE_ASKING_ANOTHER: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
 /// A route has up to ten hops, and an ancestor may have died.
 const BEFORE_LEAVING_THE_ROUTE: Duration = Duration::from_millis(400);
 
@@ -37,6 +41,8 @@ pub struct QueryReader {
     /// The files in which tasks on many workers look the same keys up.
     hot: Arc<Mutex<HashSet<FileId>>>,
     route_has_failed: Arc<AtomicBool>,
+    /// The files of which a holder has sent this query some bytes.
+    vouched: Arc<Mutex<HashMap<FileId, Arc<OnceCell<()>>>>>,
 }
 
 struct Opened {
@@ -56,6 +62,7 @@ struct Fetch {
     /// Each for all of `range`.
     asked: Vec<(Arc<Holder>, BoxStream<'static, Result<Bytes>>)>,
     refusals: Vec<(Arc<Holder>, Error)>,
+    before_asking_another: Duration,
 }
 
 impl Storage for QueryReader {
@@ -99,28 +106,36 @@ impl Ranges for Opened {
 
 impl QueryReader {
     async fn read_remote(self, file: Arc<File>, range: Range<u64>) -> Result<Bytes> {
-        let (store, query) = (&self.store, self.query);
-        let _waiting = store.0.peers.traffic.find(Some(query)).wait_for_file();
-        let slot = store.0.recent_reads.slot(query, &file, range.clone());
-        let fetch = || async {
-            if let Some(bytes) = self.read_along_route(&file, range.clone()).await {
-                return Ok(bytes);
-            }
-            let mut all = BytesMut::with_capacity((range.end - range.start) as usize);
-            let mut pieces = store.fetch(file, range, Urgency::Statement, Some(query));
-            while let Some(piece) = pieces.try_next().await? {
-                all.extend_from_slice(&piece);
-            }
-            Ok(all.freeze())
-        };
-        slot.get_or_try_init(fetch).await.cloned()
+        let _waiting = self.store.0.peers.traffic.find(Some(self.query)).wait_for_file();
+        let Some(stored) = &file.stored else { return self.fetch(&file, range).await };
+        let slot = self.store.0.recent_reads.slot(stored, range.clone());
+        let vouched = self.vouched.lock().entry(stored.id).or_default().clone();
+        let fetch = || self.fetch(&file, range).inspect_ok(|_| drop(vouched.set(())));
+        let bytes = slot.get_or_try_init(fetch).await?;
+        // Whether a table can be read must not depend on earlier queries, so each has a holder answer once.
+        let last_byte = file.size.0.saturating_sub(1)..file.size.0;
+        vouched.get_or_try_init(|| self.fetch(&file, last_byte).map_ok(drop)).await?;
+        Ok(bytes.clone())
+    }
+
+    async fn fetch(&self, file: &Arc<File>, range: Range<u64>) -> Result<Bytes> {
+        if let Some(bytes) = self.read_along_route(file, range.clone()).await {
+            return Ok(bytes);
+        }
+        let mut all = BytesMut::with_capacity((range.end - range.start) as usize);
+        let mut pieces =
+            self.store.fetch(file.clone(), range, Urgency::Statement, Some(self.query));
+        while let Some(piece) = pieces.try_next().await? {
+            all.extend_from_slice(&piece);
+        }
+        Ok(all.freeze())
     }
 
     /// Has a few pages of a hot file passed on from worker to worker, so that its holders' load does not
     /// grow with the cluster. After any failure, the query asks only the holders.
     async fn read_along_route(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
         let (stored, length) = (file.stored.as_ref()?, (range.end - range.start) as usize);
-        if length > LONGEST_RANGE_BYTES
+        if length > SHORT_RANGE_BYTES
             || self.route_has_failed.load(Relaxed)
             || !self.hot.lock().contains(&stored.id)
         {
@@ -151,6 +166,7 @@ impl FileStore {
             route: route.into(),
             hot: Arc::default(),
             route_has_failed: Arc::default(),
+            vouched: Arc::default(),
         }
     }
 
@@ -166,7 +182,18 @@ impl FileStore {
         let own = holders.clone().filter(|holder| holder.disk == self.disk());
         let untried = self.others(holders).into_iter().chain(own).collect();
         let (store, asked, refusals) = (self.clone(), Vec::new(), Vec::new());
-        let fetch = Fetch { store, file, range, urgency, query, untried, asked, refusals };
+        let before_asking_another = BEFORE_ASKING_ANOTHER.start;
+        let fetch = Fetch {
+            store,
+            file,
+            range,
+            urgency,
+            query,
+            untried,
+            asked,
+            refusals,
+            before_asking_another,
+        };
         stream::try_unfold(fetch, async |mut fetch| Ok(fetch.next().await?.map(|it| (it, fetch))))
             .boxed()
     }
@@ -180,6 +207,7 @@ impl Fetch {
             let error = match piece {
                 Some(Ok(bytes)) if bytes.len() as u64 <= self.range.end - self.range.start => {
                     self.range.start += bytes.len() as u64;
+                    self.asked[..at].iter().for_each(|(late, _)| self.store.distrust(late));
                     // The others would send these bytes again. They are kept for a later failure.
                     let overtaken = std::mem::replace(&mut self.asked, vec![(holder, pieces)]);
                     self.untried.extend(overtaken.into_iter().map(|(holder, _)| holder));
@@ -187,6 +215,12 @@ impl Fetch {
                     let is_damaged = |it: &mut (_, Error)| it.1.state == SqlState::DATA_CORRUPTED;
                     self.untried.extend(self.refusals.extract_if(.., is_damaged).map(|it| it.0));
                     return Ok(Some(bytes));
+                }
+                Some(Err(error)) if is_refusal(&error) => {
+                    self.before_asking_another =
+                        BEFORE_ASKING_ANOTHER.end.min(2 * self.before_asking_another);
+                    self.untried.push_back(holder);
+                    continue;
                 }
                 Some(Err(error)) => error,
                 _ => Error::new(SqlState::PROTOCOL_VIOLATION, "it sent other bytes than asked"),
@@ -200,7 +234,7 @@ impl Fetch {
     /// Which of those asked has answered, and how. While a statement waits, more are asked.
     async fn first_answer(&mut self) -> Result<(usize, Option<Result<Bytes>>)> {
         if self.asked.is_empty() {
-            self.ask_next()?;
+            self.ask_next(self.urgency)?;
         }
         loop {
             let answers = select_all(self.asked.iter_mut().map(|(_, pieces)| pieces.next()));
@@ -208,21 +242,20 @@ impl Fetch {
             if self.urgency != Urgency::Statement || self.untried.is_empty() {
                 return Ok(answer.await);
             }
-            if let Ok(answer) = tokio::time::timeout(BEFORE_ASKING_ANOTHER, answer).await {
+            if let Ok(answer) = tokio::time::timeout(self.before_asking_another, answer).await {
                 return Ok(answer);
             }
-            self.asked.iter().for_each(|(holder, _)| self.store.distrust(holder));
-            self.ask_next()?;
+            self.ask_next(Urgency::SecondRead)?;
         }
     }
 
-    fn ask_next(&mut self) -> Result<()> {
+    fn ask_next(&mut self, urgency: Urgency) -> Result<()> {
         let (Some(holder), Some(&Stored { id, checksum, .. })) =
             (self.untried.pop_front(), self.file.stored.as_ref())
         else {
             return Err(self.no_copy());
         };
-        let (range, urgency, query) = (self.range.clone(), self.urgency, self.query);
+        let (range, query) = (self.range.clone(), self.query);
         let pieces = match holder.disk == self.store.disk() {
             true => self.store.clone().pieces(id, checksum, range, urgency).boxed(),
             false => {

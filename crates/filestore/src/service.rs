@@ -32,7 +32,12 @@ impl FileService for FileStore {
         }
         match request {
             FileRequest::Read { id, checksum, range, urgency, .. } => {
-                with_end(self.clone().pieces(id, checksum, range, urgency))
+                let served = match self.0.serving.admit(urgency) {
+                    Ok(served) => served,
+                    Err(refusal) => return stream::iter([last(Err(refusal))]).boxed(),
+                };
+                let pieces = self.clone().pieces(id, checksum, range, urgency);
+                with_end(pieces.inspect(move |_| _ = &served))
             }
             FileRequest::ReadUnsealed { id, range } => {
                 with_end(self.clone().unsealed(id, range).into_stream())

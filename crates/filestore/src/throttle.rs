@@ -36,7 +36,7 @@ impl Throttle {
     pub fn delay(&self, bytes: u64, urgency: Urgency) -> Duration {
         let now = Instant::now();
         let idle = self.tasks.load(Relaxed) == 0 && *self.busy_until.lock() <= now;
-        if idle || urgency == Urgency::Statement {
+        if idle || urgency != Urgency::Background {
             return Duration::ZERO;
         }
         let mut paid_at = self.paid_at.lock();

@@ -364,6 +364,8 @@ pub enum Urgency {
     Statement,
     /// It is slowed down while the worker has queries to run.
     Background,
+    /// A statement waits for it, and has asked another holder too. A busy holder refuses it.
+    SecondRead,
 }
 
 /// Any number of `More`, and then one of the others.

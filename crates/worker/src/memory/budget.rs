@@ -91,9 +91,9 @@ impl Budget {
         self.pool / 25 - self.recent_reads()
     }
 
-    /// Short ranges of other workers' stored files. Like footers they are not reserved.
+    /// Ranges of other workers' stored files. Like footers they are not reserved.
     pub fn recent_reads(&self) -> usize {
-        (self.pool / 100).min(32 * MIB)
+        self.pool / 100
     }
 
     /// What short slices have fetched from buckets.
