@@ -1,11 +1,15 @@
 //! Which attempts compute, when a worker has more of them than slots.
 //!
 //! An attempt computes in turns of a few milliseconds. Each turn goes to the query that comes first
-//! by its [`Precedence`]. So a short query's task takes a core from a long one's at once, and keeps
+//! in [`line`], by its [`Precedence`]. So a short query's task takes a core from a long one's at once, and keeps
 //! it, whichever coordinators sent them. No core idles while an attempt could use it, and no attempt
 //! waits for ever.
 
-use std::collections::{BTreeSet, HashMap};
+mod line;
+mod recent_time;
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -13,16 +17,19 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_containment::shield;
-use pivotwell_protocol::{LONGEST_WAIT_FOR_A_TURN, Precedence};
+use pivotwell_protocol::Precedence;
+
+use self::line::{Line, Place, QueryKey, Reason};
+use self::recent_time::RecentTime;
 
 pub struct Turns {
     slots: u32,
     queue: Mutex<Queue>,
 }
 
-/// When a query is due. Its attempts share one, and so take turns evenly among themselves.
+/// When a query is due, and what it has lately computed. Its attempts share one.
 #[derive(Default)]
-pub struct Due(Mutex<Precedence>);
+pub struct Due(Mutex<(Precedence, RecentTime)>);
 
 #[derive(Default)]
 struct Queue {
@@ -30,30 +37,27 @@ struct Queue {
     width: usize,
     taken: usize,
     next_id: u64,
-    attempts: HashMap<u64, (Standing, Waker, Arc<Due>)>,
-    /// The waiting attempts, in two orders.
-    by_rank: BTreeSet<(Request, u64)>,
-    by_age: BTreeSet<(Instant, u64)>,
-    /// The last turn went to an attempt for having waited. The next does not, so that a crowd of
-    /// long attempts cannot shut out a short one.
-    served_by_age: bool,
+    attempts: HashMap<u64, Attempt>,
+    line: Line,
 }
 
-/// A request for a turn.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Request {
-    rank: Duration,
-    made_at: Instant,
+struct Attempt {
+    standing: Standing,
+    waker: Waker,
+    due: Arc<Due>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
     /// It waits for something else than a core.
     Asleep,
-    Waiting(Request),
+    Waiting {
+        since: Instant,
+    },
     /// It has a core, and is about to be polled.
-    Called,
+    Called(Reason),
     Computing {
+        reason: Reason,
         woken: bool,
     },
 }
@@ -70,15 +74,20 @@ struct Leaving(Arc<Ticket>);
 
 impl Due {
     pub fn set(&self, after: Duration) {
-        *self.0.lock() = Precedence::new(after);
+        self.0.lock().0 = Precedence::new(after);
     }
 
     pub fn revise(&self, after: Duration) {
-        self.0.lock().revise(after);
+        self.0.lock().0.revise(after);
     }
 
-    fn request(&self) -> Request {
-        Request { rank: self.0.lock().rank(), made_at: Instant::now() }
+    fn place(&self, now: Instant) -> Place {
+        let (precedence, time) = &*self.0.lock();
+        (precedence.rank(), time.level(now))
+    }
+
+    fn key(self: &Arc<Self>) -> QueryKey {
+        Arc::as_ptr(self).addr()
     }
 }
 
@@ -97,13 +106,8 @@ impl Turns {
 
     /// Puts the waiting attempts in the order of their queries' present ranks.
     pub fn reorder(&self) {
-        let mut queue = self.queue.lock();
-        let waiting = queue.by_rank.iter().map(|&(request, id)| {
-            (id, Request { rank: queue.attempts[&id].2.0.lock().rank(), ..request })
-        });
-        for (id, request) in waiting.collect::<Vec<_>>() {
-            queue.set(id, Standing::Waiting(request));
-        }
+        let (Queue { attempts, line, .. }, now) = (&mut *self.queue.lock(), Instant::now());
+        attempts.values().for_each(|it| line.move_to(it.due.key(), it.due.place(now)));
     }
 
     /// Runs `work` in turns. Returns also how long it computed.
@@ -124,10 +128,7 @@ impl Turns {
             let polled = work.as_mut().poll(&mut Context::from_waker(&waker));
             let turn = began.elapsed();
             busy += turn;
-            ticket.due.0.lock().charge(turn, ticket.turns.slots);
-            if polled.is_pending() {
-                shield(|| ticket.end_turn());
-            }
+            shield(|| ticket.end_turn(turn, polled.is_pending()));
             polled.map(|outcome| (outcome, busy))
         })
         .await
@@ -140,33 +141,45 @@ impl Queue {
         self.next_id
     }
 
-    fn set(&mut self, id: u64, standing: Standing) {
-        let Some((own, ..)) = self.attempts.get_mut(&id) else { return };
-        if let Standing::Waiting(request) = std::mem::replace(own, standing) {
-            self.by_rank.remove(&(request, id));
-            self.by_age.remove(&(request.made_at, id));
-        }
-        if let Standing::Waiting(request) = standing {
-            self.by_rank.insert((request, id));
-            self.by_age.insert((request.made_at, id));
-        }
+    fn wait(&mut self, id: u64) {
+        let (Some(Attempt { standing, due, .. }), now) =
+            (self.attempts.get_mut(&id), Instant::now())
+        else {
+            return;
+        };
+        *standing = Standing::Waiting { since: now };
+        self.line.join(due.key(), due.place(now), (now, id));
     }
 
-    fn next_in_line(&mut self) -> Option<u64> {
-        let (&(since, oldest), &(_, first)) = (self.by_age.first()?, self.by_rank.first()?);
-        self.served_by_age = !self.served_by_age && since.elapsed() >= LONGEST_WAIT_FOR_A_TURN;
-        Some(if self.served_by_age { oldest } else { first })
+    /// Takes the attempt out of the line, or takes its core back after a `turn`.
+    fn put_to_sleep(&mut self, id: u64, turn: Duration) {
+        let Some(Attempt { standing, due, .. }) = self.attempts.get_mut(&id) else { return };
+        match std::mem::replace(standing, Standing::Asleep) {
+            Standing::Asleep => {}
+            Standing::Waiting { since } => self.line.leave(due.key(), (since, id)),
+            Standing::Called(reason) | Standing::Computing { reason, .. } => {
+                let now = Instant::now();
+                due.0.lock().1.end_turn(turn, now);
+                self.line.move_to(due.key(), due.place(now));
+                self.line.end_turn(reason, turn);
+                self.taken -= 1;
+            }
+        }
     }
 
     /// Gives the free cores away. `polling` need not be woken.
     fn call(&mut self, polling: Option<u64>) {
+        let now = Instant::now();
         while self.taken < self.width
-            && let Some(id) = self.next_in_line()
+            && let Some((id, reason)) = self.line.next(now)
+            && let Some(Attempt { standing, waker, due }) = self.attempts.get_mut(&id)
         {
             self.taken += 1;
-            self.set(id, Standing::Called);
+            *standing = Standing::Called(reason);
+            due.0.lock().1.begin_turn();
+            self.line.move_to(due.key(), due.place(now));
             if Some(id) != polling {
-                self.attempts[&id].1.wake_by_ref();
+                waker.wake_by_ref();
             }
         }
     }
@@ -175,38 +188,42 @@ impl Queue {
 impl Ticket {
     fn begin_turn(&self, waker: &Waker) -> bool {
         let mut queue = self.turns.queue.lock();
-        if let Some(attempt) = queue.attempts.get_mut(&self.id) {
-            attempt.1.clone_from(waker);
-        } else {
-            queue.attempts.insert(self.id, (Standing::Asleep, waker.clone(), self.due.clone()));
-            queue.set(self.id, Standing::Waiting(self.due.request()));
+        if let Entry::Vacant(entry) = queue.attempts.entry(self.id) {
+            let (standing, waker, due) = (Standing::Asleep, waker.clone(), self.due.clone());
+            entry.insert(Attempt { standing, waker, due });
+            queue.wait(self.id);
             queue.call(Some(self.id));
         }
-        let called = queue.attempts[&self.id].0 == Standing::Called;
-        if called {
-            queue.set(self.id, Standing::Computing { woken: false });
-        }
-        called
+        let Some(attempt) = queue.attempts.get_mut(&self.id) else { return false };
+        attempt.waker.clone_from(waker);
+        let Standing::Called(reason) = attempt.standing else { return false };
+        attempt.standing = Standing::Computing { reason, woken: false };
+        true
     }
 
-    fn end_turn(&self) {
+    fn end_turn(&self, turn: Duration, goes_on: bool) {
         let mut queue = self.turns.queue.lock();
-        let woken = queue.attempts[&self.id].0 == Standing::Computing { woken: true };
-        let next = if woken { Standing::Waiting(self.due.request()) } else { Standing::Asleep };
-        queue.set(self.id, next);
-        queue.taken -= 1;
+        self.due.0.lock().0.charge(turn, self.turns.slots);
+        let standing = queue.attempts[&self.id].standing;
+        queue.put_to_sleep(self.id, turn);
+        if !goes_on {
+            queue.attempts.remove(&self.id);
+        } else if matches!(standing, Standing::Computing { woken: true, .. }) {
+            queue.wait(self.id);
+        }
         queue.call(None);
     }
 
     fn ask_for_turn(&self) {
         let mut queue = self.turns.queue.lock();
-        let next = match queue.attempts.get(&self.id).map(|attempt| attempt.0) {
-            Some(Standing::Asleep) => Standing::Waiting(self.due.request()),
-            Some(Standing::Computing { .. }) => Standing::Computing { woken: true },
-            Some(Standing::Waiting(_) | Standing::Called) | None => return,
-        };
-        queue.set(self.id, next);
-        queue.call(None);
+        match queue.attempts.get_mut(&self.id).map(|attempt| &mut attempt.standing) {
+            Some(Standing::Asleep) => {
+                queue.wait(self.id);
+                queue.call(None);
+            }
+            Some(Standing::Computing { woken, .. }) => *woken = true,
+            Some(Standing::Waiting { .. } | Standing::Called(_)) | None => {}
+        }
     }
 }
 
@@ -220,11 +237,7 @@ impl Drop for Leaving {
     fn drop(&mut self) {
         let Ticket { turns, id, .. } = &*self.0;
         let mut queue = turns.queue.lock();
-        let standing = queue.attempts.get(id).map(|attempt| attempt.0);
-        if matches!(standing, Some(Standing::Called | Standing::Computing { .. })) {
-            queue.taken -= 1;
-        }
-        queue.set(*id, Standing::Asleep);
+        queue.put_to_sleep(*id, Duration::ZERO);
         queue.attempts.remove(id);
         queue.call(None);
     }
