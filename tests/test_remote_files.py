@@ -59,3 +59,13 @@ def test_workers_without_a_copy_pass_the_pages_of_a_hot_key_on(client):
         return sum(it.file_bytes_sent > 0 for it in workers_of_the_join(client))
 
     wait_until(lambda: servers() >= 3, "the one holder and two others to send pages")
+
+
+def test_a_later_query_asks_the_holder_only_whether_it_still_has_the_file(client):
+    """One byte shows that. A worker that had no task before reads its pages, so the join is repeated."""
+
+    def reads_only_single_bytes() -> bool:
+        readers = [it for it in workers_of_the_join(client) if it.file_reads_made]
+        return bool(readers) and all(it.file_bytes_received <= it.file_reads_made for it in readers)
+
+    wait_until(reads_only_single_bytes, "every reader to have the pages")

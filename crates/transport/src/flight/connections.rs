@@ -38,6 +38,7 @@ struct Peer {
     connection: Option<Connection>,
     calls: u64,
     used_at: Instant,
+    /// Of those that were too long for [`SHORTEST_IDLE`].
     longest_gap: Duration,
 }
 
@@ -65,7 +66,9 @@ impl Connections {
         }
         let new = Peer { connection: None, calls: 0, used_at: now, longest_gap: Duration::ZERO };
         let peer = self.peers.entry(address.to_owned()).or_insert(new);
-        peer.longest_gap = peer.longest_gap.max(now - peer.used_at);
+        if now - peer.used_at >= SHORTEST_IDLE {
+            peer.longest_gap = peer.longest_gap.max(now - peer.used_at);
+        }
         (peer.calls, peer.used_at) = (peer.calls + 1, now);
         let connection = peer.connection.take().map_or_else(connect, Ok)?;
         Ok(peer.connection.insert(connection).clone())
