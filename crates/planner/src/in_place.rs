@@ -9,11 +9,12 @@
 //! Both steps leave out only rows whose true bounds hold none of the keys. So the join is right in
 //! whatever order the tables are, and needs only a build side that can be read again and again.
 //! Order decides what it costs. That is estimated from the bounds ([`alignment`]), and then counted
-//! ([`overfetch`]).
+//! ([`overfetch`]). A slice that costs too much is [set aside](set_aside).
 
 mod alignment;
 mod build_tables;
 mod overfetch;
+mod set_aside;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use pivotwell_protocol::{ColumnId, ExchangeId, FieldId, JoinKey, Operator, Value
 pub use self::alignment::{Alignment, ScanColumn, ordered_origin};
 pub use self::build_tables::{BuildTable, BuildTables};
 pub use self::overfetch::Fetches;
+pub use self::set_aside::SetAside;
 use crate::checkpoint::Trigger;
 use crate::estimates::Estimates;
 use crate::legality;

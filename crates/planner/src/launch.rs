@@ -454,6 +454,7 @@ impl Planner {
         let build_tables = pipeline.build_tables.iter().cloned();
         self.stages.push(Launched {
             fetches: build_tables.map(|table| Fetches::new(table, pipeline.table_rows())).collect(),
+            set_aside: Default::default(),
             version: self.version,
             fragment,
             cut: pipeline.cut,

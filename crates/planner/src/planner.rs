@@ -37,6 +37,11 @@ pub enum Command {
     },
     /// Retire the stage's uncommitted slices. None of them may commit from now on.
     Stop(StageId),
+    /// Retire this one slice, which has never committed. A later stage will have its rows.
+    SetAside {
+        stage: StageId,
+        slice: usize,
+    },
     /// Nothing has read this exchange, and nothing will.
     Discard(ExchangeId),
     Release(BroadcastId),
@@ -280,12 +285,22 @@ impl Planner {
         self.commands.push(Command::Extend { stage: id, slices, uncut });
     }
 
+    /// Hands over `slices` that no cutter has made. Under a limit, that still cuts nothing before the
+    /// first commit.
+    pub(crate) fn extend_by(&mut self, id: StageId, slices: Vec<PlannedSlice>) {
+        let stage = &self.stages[id.index()];
+        let is_limited = self.estimates.exchange(stage.fragment.sink.exchange).enough.is_some();
+        let uncut = if is_limited && stage.commits == 0 { 0 } else { stage.uncut_slices() };
+        self.commands.push(Command::Extend { stage: id, slices, uncut });
+    }
+
     /// Cuts more of a stage that has just committed a slice, if the scheduler would not ask for it:
     /// the first commit has left a limit unmet, or the stage has nothing else to run.
-    fn keep_cutting(&mut self, id: StageId) {
+    pub(crate) fn keep_cutting(&mut self, id: StageId) {
         let stage = &self.stages[id.index()];
         let sink = self.estimates.exchange(stage.fragment.sink.exchange);
-        let is_due = stage.slices_underway() == 0 || sink.enough.is_some() && stage.commits == 1;
+        let is_idle = stage.slices_underway() == stage.set_aside.count();
+        let is_due = is_idle || sink.enough.is_some() && stage.commits == 1;
         if stage.cutter.is_some() && is_due {
             self.extend(id, |cutter| cutter.cut_at_least_one(1));
         }
@@ -324,6 +339,7 @@ impl Planner {
             decisive |= self.checkpoint(id) || self.owes_review();
             decisive |= self.watch_fetches(id, slice, &finished.counts);
         }
+        decisive |= self.must_leave_place(id);
         if complete {
             self.halt_all([id]);
         }
@@ -407,6 +423,7 @@ impl Planner {
             && !self.is_looking_up()
             && stage.running
             && !stage.committed[slice]
+            && !stage.set_aside.contains(slice)
             && (overflows
                 || adapt::explodes(counts)
                 || stage.overfetches(slice, counts)

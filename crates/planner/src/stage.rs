@@ -13,7 +13,7 @@ use pivotwell_snapshot::{FilePiece, Positions, TableSnapshot};
 
 use crate::cost::LARGEST_TASK;
 use crate::forecast::Forecast;
-use crate::in_place::{BuildTables, Fetches};
+use crate::in_place::{BuildTables, Fetches, SetAside};
 use crate::pipeline::Cut;
 use crate::plan::ScanId;
 use crate::slicing::{Cutter, Portion};
@@ -152,6 +152,7 @@ pub struct Launched {
     pub forecast: Forecast,
     /// One for each table that it joins in place.
     pub fetches: Vec<Fetches>,
+    pub set_aside: SetAside,
     /// The work that it was expected to take in all, when the plan was last weighed.
     pub expected_work: f64,
     /// A slice whose last report showed it to hold the stage up.
@@ -174,8 +175,11 @@ pub struct Sample {
     pub input_rows: f64,
     pub source: Rows,
     pub written: Rows,
-    /// The source and written rows of the slices that have committed out of turn.
-    ahead: BTreeMap<usize, (Rows, Rows)>,
+    /// The source and written rows of the slices that have committed out of turn. `None` for one that
+    /// never will.
+    ahead: BTreeMap<usize, Option<(Rows, Rows)>>,
+    /// The first slice that it waits for.
+    next: usize,
 }
 
 impl Launched {
@@ -187,14 +191,7 @@ impl Launched {
         }
         self.count_slices_left();
         self.committed_input_rows += self.portions[slice].rows;
-        let sample = &mut self.sample;
-        sample.ahead.insert(slice, (counts.source, counts.written));
-        while let Some((source, written)) = sample.ahead.remove(&sample.slices) {
-            sample.input_rows += self.portions[sample.slices].rows;
-            sample.source += source;
-            sample.written += written;
-            sample.slices += 1;
-        }
+        self.add_to_sample(slice, Some((counts.source, counts.written)));
         self.counts.source += counts.source;
         self.counts.written += counts.written;
         self.counts.joins.resize(counts.joins.len(), JoinCounts::default());
@@ -205,10 +202,32 @@ impl Launched {
         }
     }
 
+    pub fn leave_out_of_sample(&mut self, slice: usize) {
+        self.add_to_sample(slice, None);
+    }
+
+    fn add_to_sample(&mut self, slice: usize, counted: Option<(Rows, Rows)>) {
+        let sample = &mut self.sample;
+        sample.ahead.insert(slice, counted);
+        while let Some(counted) = sample.ahead.remove(&sample.next) {
+            if let Some((source, written)) = counted {
+                sample.input_rows += self.portions[sample.next].rows;
+                sample.source += source;
+                sample.written += written;
+                sample.slices += 1;
+            }
+            sample.next += 1;
+        }
+    }
+
     /// Adds the slices that `cut` gets of its cutter.
     pub fn extend(&mut self, cut: impl FnOnce(&mut Cutter) -> Vec<Portion>) -> Vec<PlannedSlice> {
         let portions = self.cutter.as_deref_mut().map(cut).unwrap_or_default();
         self.cutter.take_if(|cutter| cutter.is_done());
+        self.add(portions)
+    }
+
+    pub fn add(&mut self, portions: Vec<Portion>) -> Vec<PlannedSlice> {
         let slices: Vec<_> = portions.iter().map(Portion::planned).collect();
         self.forecast.extend(slices.iter().map(|slice| slice.rows), self.uncut_rows());
         self.portions.extend(portions);

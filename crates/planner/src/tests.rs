@@ -4,7 +4,7 @@ mod at_size;
 mod file_sizes;
 mod hot_buckets;
 mod profiles;
-
+mod scattered;
 mod wide;
 mod widths;
 
@@ -132,6 +132,9 @@ impl Story {
                     all.extend(slices);
                 }
                 Command::Stop(stage) => self.pending.retain(|pending| pending.0 != stage.index()),
+                Command::SetAside { stage, slice } => {
+                    self.pending.retain(|&pending| pending != (stage.index(), slice))
+                }
                 Command::Fail(error) => panic!("{error}"),
                 Command::Discard(_) | Command::Release(_) | Command::Finish => {}
             }

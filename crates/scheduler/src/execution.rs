@@ -280,8 +280,8 @@ impl QueryExecution {
             Entry::Spilled { stage, join, bytes } => {
                 self.consult(cx, |planner| planner.spilled(stage, join, bytes));
             }
-            Entry::Scattered(stage, join) => {
-                self.consult(cx, |planner| planner.scattered(stage, join));
+            Entry::Scattered { stage, slice, join } => {
+                self.consult(cx, |planner| planner.scattered(stage, slice, join));
             }
             Entry::Committed { commit, ref address, ref finished } => {
                 self.committed(cx, commit, address, finished)
@@ -328,6 +328,10 @@ impl QueryExecution {
                 }
                 Command::Stop(stage) => {
                     let dismissed = self.ledger.retire(stage);
+                    self.dismiss(cx, dismissed, DiscardReason::Pivot);
+                }
+                Command::SetAside { stage, slice } => {
+                    let dismissed = self.ledger.retire_slice(stage, slice);
                     self.dismiss(cx, dismissed, DiscardReason::Pivot);
                 }
                 Command::Discard(exchange) => {

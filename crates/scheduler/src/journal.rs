@@ -76,8 +76,12 @@ pub enum Entry<'a> {
         bytes: Bytes,
     },
     LookupOutgrown,
-    /// A task of the stage could not do this join in place.
-    Scattered(StageId, JoinId),
+    /// A task could not do this join in place.
+    Scattered {
+        stage: StageId,
+        slice: usize,
+        join: JoinId,
+    },
     LookupNeedsFiles(WantedKeys),
 }
 

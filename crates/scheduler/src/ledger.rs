@@ -595,6 +595,11 @@ impl Ledger {
         dismissed
     }
 
+    /// Retires one slice that has never committed. The rest of its stage goes on.
+    pub fn retire_slice(&mut self, stage: StageId, slice: usize) -> Dismissed {
+        self.set(stage, slice, SliceState::Retired)
+    }
+
     /// A committed slice that must be computed again needs the relays that were retired with its stage.
     pub fn resume_relay(&mut self, exchange: ExchangeId) {
         let Some(relay) = self.relay_of(exchange) else { return };

@@ -1,7 +1,8 @@
 //! Finds wide gaps among the integers of each row group, which a footer's least and greatest hide.
 //!
 //! One hot key, or one sentinel such as -1, would otherwise stretch the bounds of an ordered column
-//! over much of its table.
+//! over much of its table. So would the two rows of a late `INSERT`, and a join in place reads the
+//! other table as far as those bounds reach.
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, max, min};
@@ -14,8 +15,8 @@ use pivotwell_snapshot::few_spans;
 
 use super::shape::bounded_columns;
 
-/// A smaller row group is quicker to read than its gaps are to keep.
-const FEWEST_ROWS: usize = 512;
+/// A range of fewer values is quicker to read than its gaps are to keep.
+const FEWEST_VALUES: u64 = 1024;
 /// A batch is divided at its widest gap, and each part once more.
 const DIVISIONS: u32 = 2;
 
@@ -25,7 +26,6 @@ pub(super) struct Clusters {
     complete: Vec<Vec<Vec<Span>>>,
     open: Vec<Vec<Span>>,
     open_rows: usize,
-    rows: usize,
 }
 
 impl Clusters {
@@ -36,7 +36,7 @@ impl Clusters {
         });
         let columns = Vec::from_iter(columns);
         let open = vec![Vec::new(); columns.len()];
-        Self { columns, complete: Vec::new(), open, open_rows: 0, rows: 0 }
+        Self { columns, complete: Vec::new(), open, open_rows: 0 }
     }
 
     /// `batch` has been written, and the file now has these complete `groups`.
@@ -47,7 +47,6 @@ impl Clusters {
             *open = few_spans(open.iter().chain(&spans).copied());
             latest.push(spans);
         }
-        self.rows += batch.num_rows();
         self.open_rows += batch.num_rows();
         for group in &groups[self.complete.len()..] {
             self.open_rows -= group.num_rows() as usize;
@@ -64,7 +63,7 @@ impl Clusters {
     pub fn spans(&self, group: usize, field: FieldId) -> Option<Vec<Span>> {
         let column = self.columns.iter().position(|it| it.1 == field)?;
         let group = self.complete.get(group).unwrap_or(&self.open);
-        (self.rows >= FEWEST_ROWS).then(|| group[column].clone())
+        Some(group[column].clone())
     }
 }
 
@@ -85,7 +84,7 @@ fn divide(values: &Int64Array, least: i64, most: i64, divisions: u32, spans: &mu
             if value <= middle { (below.max(value), above) } else { (below, above.min(value)) };
         (gap.1.abs_diff(gap.0) > half).then_some(gap)
     };
-    let is_worth_a_look = divisions > 0 && half as usize >= FEWEST_ROWS;
+    let is_worth_a_look = divisions > 0 && half >= FEWEST_VALUES / 2;
     match is_worth_a_look
         .then(|| values.iter().flatten().try_fold((least, most), narrowed))
         .flatten()

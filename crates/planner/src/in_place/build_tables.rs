@@ -66,6 +66,22 @@ impl BuildTable {
             probe_key: KeyOrigin::of(probe_key, pipeline, estimates),
         }
     }
+
+    /// Those sections of a `slice` of the probe table whose keys are far more spread out than those
+    /// of most of its rows.
+    pub(super) fn wide_sections(&self, files: &FileTree, slice: &Positions) -> Positions {
+        let Some(KeyOrigin::Scanned(field)) = self.probe_key else { return Positions::default() };
+        let sections = files.pieces(slice.ranges()).flat_map(|piece| piece.spans_by_section(field));
+        let mut sections = Vec::from_iter(sections.map(|(rows, keys)| (room_of(&keys), rows)));
+        sections.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut rows_so_far = 0;
+        let median = sections.iter().find(|(_, rows)| {
+            rows_so_far += rows.end - rows.start;
+            2 * rows_so_far >= slice.len()
+        });
+        let widest = TIMES_WIDER * median.map_or(f64::INFINITY, |it| it.0);
+        sections.into_iter().filter(|it| it.0 > widest).map(|it| it.1).collect()
+    }
 }
 
 impl Pipeline {
@@ -148,8 +164,8 @@ impl BuildTables {
 
     /// For the slice that reads these `positions` of `scan`, or that reads an exchange.
     ///
-    /// Where the files are too many for one task, it is given none, and so fails at its first key. That
-    /// leads to a pivot. A slice that has committed before must keep its fragment, so a join that it has
+    /// Where the files are too many for one task, it is given none, and so fails at its first key. It is
+    /// then set aside. A slice that has committed before must keep its fragment, so a join that it has
     /// `refused` is given the whole table.
     pub fn files_for(
         &self,

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use pivotwell_protocol::{Counts, JoinId, Rows, StageId};
+use pivotwell_protocol::{Counts, Rows, StageId};
 
 use super::BuildTable;
 use crate::checkpoint::Trigger;
-use crate::planner::{Command, Planner};
+use crate::planner::Planner;
 use crate::stage::Launched;
 
 /// A slice may read so many times its share of the build table, and so many row groups besides.
@@ -14,6 +14,9 @@ const SHARES: f64 = 4.0;
 const ROW_GROUPS: f64 = 2.0;
 /// Fewer rows than this beyond that cost less than a pivot would.
 const FEW_ROWS: f64 = 100_000.0;
+/// A slot reads about so many in the time that it takes to start the stages of a shuffle. In a large
+/// cluster that is far more than its share of most tables.
+const ROWS_OF_A_RESTART: f64 = 2_000_000.0;
 
 /// What the slices of one stage have read of one build table.
 #[derive(Clone, Debug)]
@@ -51,8 +54,9 @@ impl Launched {
 }
 
 impl Planner {
-    /// Takes in the counts of a slice, committed or not. Says whether a join must now become a shuffle:
-    /// its slices have read half of the table in vain, or this one alone would hold up the stage.
+    /// Takes in the counts of a slice, committed or not, and sets it aside if it alone would hold up
+    /// the stage. Says whether a join must now become a shuffle, as one must whose slices have read
+    /// half of the table in vain.
     pub(crate) fn watch_fetches(&mut self, id: StageId, slice: usize, counts: &Counts) -> bool {
         let mut must_pivot = false;
         for at in 0..self.stages[id.index()].fetches.len() {
@@ -64,8 +68,10 @@ impl Planner {
                 fetches.excess += now.1 - std::mem::replace(known, now).1;
             }
             let table_rows = fetches.table.scan.rows.len() as f64;
-            let straggles = now.1 > SHARES * table_rows / self.costs.slots() as f64;
-            if fetches.excess < FEW_ROWS || fetches.excess < table_rows / 2.0 && !straggles {
+            let a_slot = table_rows / self.costs.slots() as f64;
+            let straggles = now.1 > SHARES * a_slot + ROWS_OF_A_RESTART;
+            let is_wasteful = fetches.excess >= FEW_ROWS.max(table_rows / 2.0);
+            if !straggles && !is_wasteful {
                 continue;
             }
             let fetched: Rows = fetches.excessive.values().map(|it| it.0).sum();
@@ -81,26 +87,13 @@ impl Planner {
                 estimated: Some(size(share)),
                 observed: size(fetched.0 as f64),
             };
-            self.estimates.in_place.scattered.entry(scan.id).or_insert(trigger);
-            must_pivot = true;
+            if is_wasteful {
+                self.estimates.in_place.scattered.entry(scan.id).or_insert(trigger);
+                must_pivot = true;
+            } else {
+                self.set_aside(id, slice, at, trigger);
+            }
         }
-        must_pivot
-    }
-
-    /// A task of the stage has failed with [`Failure::Scattered`](pivotwell_protocol::Failure::Scattered).
-    pub fn scattered(&mut self, id: StageId, join: JoinId) -> Vec<Command> {
-        self.begin_event();
-        let stage = &self.stages[id.index()];
-        if let Some(Fetches { table, .. }) = stage.fetches.iter().find(|it| it.table.join == join) {
-            let name = &self.estimates.tables[table.scan.table.index()].name;
-            let reason = format!(
-                "the keys of one slice lie in more files of {name} than its task was told of"
-            );
-            let columns = table.scan.fields.iter().map(|field| &field.1);
-            let observed = self.estimates.size(table.scan.rows.len() as f64, columns);
-            let trigger = Trigger { reason, estimated: None, observed };
-            self.estimates.in_place.scattered.entry(table.scan.id).or_insert(trigger);
-        }
-        self.advance()
+        must_pivot | self.must_leave_place(id)
     }
 }

@@ -73,7 +73,8 @@ impl QueryExecution {
             }
             Failure::Scattered { join } => {
                 if self.ledger.slice(attempt.stage, attempt.slice).places.is_none() {
-                    self.enter(cx, &Entry::Scattered(attempt.stage, join));
+                    let Attempt { stage, slice, .. } = attempt;
+                    self.enter(cx, &Entry::Scattered { stage, slice, join });
                 } else {
                     self.ledger.refuse_broadcast(attempt.stage, join);
                 }
