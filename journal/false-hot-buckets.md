@@ -24,5 +24,4 @@ The judgement is made once, where outputs are added to an exchange. So the split
 On real processes, 32 workers of 32 slots on one machine, a shuffled join of 8 million unique keys out of a billion rows a side had 4,096 buckets split at `b99ac9aa`. Other queries
 stalled for 20 s, and the coordinator took 2.5 GiB. At `482d4eb4` nothing is split, the join takes 0.8 s, the longest stall is 0.1 s, and the coordinator takes 139 MiB. Each is one run.
 
-**Still open.** This removes one way to hold the scheduler's thread, and bounds nothing: over a thousand buckets can be truly hot at once, and each still lists every output.
-A bucket that is hot on both sides is still taken to multiply, even if its hot keys differ. A timeout still waits for a step of the planner.
+**Still open.** A bucket that is hot on both sides is taken to multiply, even if its hot keys differ. Buckets that are truly hot are the subject of [bounded planning](bounded-planning.md).

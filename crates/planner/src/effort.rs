@@ -3,12 +3,17 @@
 //! Effort is counted in steps and not by a clock, so that a replay runs out at the same point. A step
 //! is about 100 ns. Once an event has used its steps, estimates are rough and the plan is kept. A
 //! review that was cut short by a low balance is made again once the query has saved enough.
+//!
+//! One call does only a part of that, since other queries wait for it. When its *fuel* is gone, the
+//! planner [pauses](crate::Planner::is_paused) at the next point from which it can go on.
 
 use std::mem::{replace, take};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use crate::cost::Capacity;
 
+/// The fuel of one call.
+pub const STEPS_A_CALL: i64 = 50_000;
 const STEPS_AN_EVENT: i64 = 1_500_000;
 /// What a query begins with. One that finds so many others running gets half, and so on.
 const STEPS_A_QUERY: i64 = 10_000_000;
@@ -24,6 +29,11 @@ pub struct Effort {
     /// Of the present event's grant. Estimates are made through shared references.
     left: AtomicI64,
     granted: i64,
+    /// What the last call left of that.
+    unused: i64,
+    /// What the present call may still use, and what each begins with.
+    fuel: AtomicI64,
+    tank: i64,
     balance: i64,
     /// By the workers' work so far.
     earned: i64,
@@ -35,13 +45,15 @@ pub struct Effort {
 impl Default for Effort {
     /// Plan version 1 is made in a sandbox, and has no bound here.
     fn default() -> Self {
-        Self { left: i64::MAX.into(), granted: 0, balance: 0, earned: 0, wanted: 0, saved: 0 }
+        let (left, fuel, tank) = (i64::MAX.into(), i64::MAX.into(), STEPS_A_CALL);
+        Self { left, granted: 0, unused: 0, fuel, tank, balance: 0, earned: 0, wanted: 0, saved: 0 }
     }
 }
 
 impl Clone for Effort {
     fn clone(&self) -> Self {
-        Self { left: self.left.load(Relaxed).into(), ..*self }
+        let [left, fuel] = [&self.left, &self.fuel].map(|it| it.load(Relaxed).into());
+        Self { left, fuel, ..*self }
     }
 }
 
@@ -63,11 +75,37 @@ impl Effort {
             (self.balance, self.wanted) = (self.balance.saturating_add(take(&mut self.saved)), 0);
         }
         self.granted = self.balance.min(STEPS_AN_EVENT);
-        self.left = self.granted.into();
+        self.unused = self.granted;
+        self.resume();
     }
 
-    pub fn end_event(&mut self) {
-        self.balance -= self.granted - self.left.load(Relaxed).max(0);
+    /// Begins a further call, with what the last one has left of its event's steps.
+    pub fn resume(&mut self) {
+        (self.left, self.fuel) = (self.unused.into(), self.tank.into());
+    }
+
+    pub fn end_call(&mut self) {
+        let left = self.left.load(Relaxed).max(0);
+        self.balance -= replace(&mut self.unused, left) - left;
+    }
+
+    /// For `pivot_chaos`, so that small plans pause too.
+    pub fn pause_wherever_possible(&mut self) {
+        self.tank = 0;
+    }
+
+    /// Counts steps that must be taken whatever the query has left, such as those of cutting a stage.
+    pub fn burn(&self, steps: usize) {
+        self.fuel.fetch_sub(steps as i64, Relaxed);
+    }
+
+    pub fn has_fuel_for(&self, steps: usize) -> bool {
+        self.fuel.load(Relaxed) > steps as i64
+    }
+
+    /// The steps that the last call has taken.
+    pub fn burnt(&self) -> i64 {
+        self.tank - self.fuel.load(Relaxed)
     }
 
     /// The event has run out before the end of a review. Says whether a later one could have more.
@@ -91,6 +129,7 @@ impl Effort {
 
     /// Says whether there were that many left.
     pub fn spend(&self, steps: usize) -> bool {
+        self.burn(steps);
         self.left.fetch_sub(steps as i64, Relaxed) > steps as i64
     }
 

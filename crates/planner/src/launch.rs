@@ -38,6 +38,8 @@ use crate::translate::comes_sorted;
 
 /// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
 const FEW_EDGES: f64 = 50_000.0;
+/// The [`Effort`](crate::effort::Effort) of cutting a slice and entering it in the ledger.
+const STEPS_OF_A_SLICE: usize = 10;
 
 /// How a subtree must be stored.
 #[derive(Clone, Copy)]
@@ -349,6 +351,12 @@ impl Planner {
             if held_back && pipeline.input_rows * pipeline.work > CHEAP_WORK {
                 continue;
             }
+            // The first stage of a call is launched whatever the fuel, so that each call gets further.
+            let has_launched = || self.commands.iter().any(|it| matches!(it, Command::Launch(_)));
+            if !self.estimates.effort.has_fuel_for(0) && has_launched() {
+                self.is_paused = true;
+                continue;
+            }
             if streams || self.estimates.exchange(sink.exchange).leading.is_some() {
                 pipeline.keep_order(&self.estimates);
             }
@@ -489,6 +497,8 @@ impl Planner {
         if let Err(error) = legality::check_slices(&stage, &self.estimates) {
             self.commands.push(Command::Fail(error));
         }
+        let pieces: usize = stage.slices.iter().map(|it| it.slice.pieces.len()).sum();
+        self.estimates.effort.burn(STEPS_OF_A_SLICE * stage.slices.len() + pieces);
         self.commands.push(Command::Launch(stage));
     }
 }

@@ -72,6 +72,10 @@ pub struct Planner {
     pub(crate) allowance: Allowance,
     /// Where the last launch stopped.
     pub(crate) gates: BTreeMap<JoinId, Gate>,
+    /// The review in which it has paused.
+    pub(crate) review: Option<Review>,
+    pub(crate) is_paused: bool,
+    steps_taken: i64,
     /// The largest divergence that the plan has not been reconsidered for.
     pub(crate) surprise: Option<Surprise>,
     /// The largest that there has been, however small, in case the query has to start over.
@@ -128,6 +132,9 @@ impl Planner {
             first_slices: Vec::new(),
             allowance: Allowance::default(),
             gates: BTreeMap::new(),
+            review: None,
+            is_paused: false,
+            steps_taken: 0,
             surprise: None,
             greatest_surprise: None,
             greatest_since_review: None,
@@ -141,6 +148,9 @@ impl Planner {
             next_join,
             next_broadcast: BroadcastId::default(),
         };
+        if planner.chaos.as_ref().is_some_and(Chaos::pauses) {
+            planner.estimates.effort.pause_wherever_possible();
+        }
         planner.add_audits(query.audits);
         planner.make_first_plan();
         planner
@@ -245,9 +255,26 @@ impl Planner {
         self.estimates.effort.begin_event(self.allowance.work());
     }
 
-    /// Ends an event.
+    /// Whether a call has run out of fuel. The planner then needs [`Self::go_on`], and takes any other
+    /// events until that comes.
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    pub fn go_on(&mut self) -> Vec<Command> {
+        self.estimates.effort.resume();
+        if self.is_paused { self.advance() } else { self.answer() }
+    }
+
+    /// The steps that the last call has taken, each of about 100 ns.
+    pub fn steps_taken(&self) -> i64 {
+        self.steps_taken
+    }
+
+    /// Ends a call.
     pub(crate) fn answer(&mut self) -> Vec<Command> {
-        self.estimates.effort.end_event();
+        self.estimates.effort.end_call();
+        self.steps_taken = self.estimates.effort.burnt();
         take(&mut self.commands)
     }
 
@@ -482,6 +509,7 @@ impl Planner {
     pub fn start_over(&mut self) -> Vec<Command> {
         self.begin_event();
         self.stages.iter_mut().for_each(|stage| stage.running = false);
+        (self.gates, self.review) = Default::default();
         self.estimates.forget_runtime_filters();
         let void = self.estimates.exchanges.iter_mut().filter(|it| it.layout != Layout::Discarded);
         let void: Size =
@@ -500,13 +528,18 @@ impl Planner {
     }
 
     pub(crate) fn advance(&mut self) -> Vec<Command> {
+        self.is_paused = false;
         if self.is_opening() {
             return self.answer();
         }
         loop {
-            let gates = take(&mut self.gates);
-            self.adapt(gates);
-            self.launch_ready();
+            match self.adapt() {
+                true => self.launch_ready(),
+                false => self.is_paused = true,
+            }
+            if self.is_paused {
+                return self.answer();
+            }
             if self.gates.is_empty() {
                 break;
             }

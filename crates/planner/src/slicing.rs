@@ -57,6 +57,10 @@ pub const MOST_SLICES_FOR_FAN_OUT: usize = 50_000;
 /// Up to this many workers each get a slice for what they hold, however little that is.
 const MOST_SLICES_FOR_LOCALITY: usize = 16;
 const SHARES: u32 = 4096;
+/// In the steps of [`Effort`](crate::effort::Effort).
+const STEPS_TO_LIST_AN_OUTPUT: usize = 3;
+/// A slice costs the planner as much as it does to list so many outputs, so that is always afforded.
+const OUTPUTS_LISTED_A_SLICE: usize = 4;
 
 /// A slice, in the planner's terms.
 #[derive(Clone, Debug)]
@@ -190,11 +194,19 @@ impl Slicer<'_> {
     }
 
     /// Slices that each read the outputs of one worker, unless far more workers hold them than there
-    /// should be slices.
+    /// should be slices, or there is no fuel to list them.
     fn where_they_lie(&self, parts: &[Blocks], buckets: BucketRange, count: usize) -> Vec<Portion> {
         let target = (weight(self.estimates.parts_size(parts)) / count as f64).max(1.0);
-        let held = by_holder(self.estimates, parts, target);
         let of_blocks = |blocks| Portion::of_blocks(blocks, buckets.clone(), self.estimates);
+        // Each of a thousand hot buckets may lie in every output, and they cannot all list them.
+        let outputs: usize = parts.iter().map(|part| part.outputs.len()).sum();
+        let is_affordable = outputs <= OUTPUTS_LISTED_A_SLICE * count
+            || self.estimates.effort.has_fuel_for(STEPS_TO_LIST_AN_OUTPUT * outputs);
+        if buckets != ALL_BUCKETS && !is_affordable {
+            let units = by_position(self.estimates, parts, target);
+            return spread(pack(units.into_iter(), target).into_iter().map(of_blocks).collect());
+        }
+        let held = by_holder(self.estimates, parts, target);
         if count == 1 && held.len() > 1 {
             return vec![of_blocks(parts.to_vec())];
         }
@@ -233,7 +245,9 @@ pub fn key_ranges(estimates: &Estimates, parts: &[Blocks], count: usize) -> Vec<
     let count = count.max((size.bytes.0 / LARGEST_BUCKET_SLICE.0) as usize);
     let mut samples: Vec<_> =
         parts.iter().flat_map(|part| &estimates.exchange(part.exchange).samples).collect();
-    samples.sort_by(|a, b| a.0.cmp(&b.0));
+    // Each exchange has its own in order, which a stable sort only merges.
+    samples.sort_by(|a, b| a.0.cmp(b.0));
+    estimates.effort.burn(samples.len() / 4);
     let rows = size.rows.0 as f64 / count as f64;
     let runs = pack(samples.into_iter().map(|(key, weight)| (*weight, key)), rows.max(1.0));
     let mut bounds: Vec<_> = runs.iter().skip(1).map(|run| Some(run[0].clone())).collect();
@@ -268,6 +282,7 @@ pub fn by_holder(
 ) -> BTreeMap<WorkerId, Vec<(f64, Blocks)>> {
     let mut held: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for part in parts {
+        estimates.effort.burn(STEPS_TO_LIST_AN_OUTPUT * part.outputs.len());
         let exchange = estimates.exchange(part.exchange);
         let outputs = part.outputs.clone().map(|at| (at, &exchange.outputs[at as usize]));
         for (position, output) in outputs.filter(|(_, output)| exchange.must_read(output)) {
@@ -280,6 +295,27 @@ pub fn by_holder(
         }
     }
     held
+}
+
+/// `parts` as ranges of outputs that each weigh about `target`, with their weights. This takes steps
+/// for each range, and none for each output.
+fn by_position(estimates: &Estimates, parts: &[Blocks], target: f64) -> Vec<(f64, Blocks)> {
+    let (mut units, mut pending) = (Vec::new(), Vec::from_iter(parts.iter().rev().cloned()));
+    while let Some(blocks) = pending.pop() {
+        let size = estimates.parts_size(std::slice::from_ref(&blocks));
+        let ways = ((weight(size) / target).round() as u64).clamp(1, size.rows.0.max(1));
+        if ways > 1 && blocks.outputs.len() > 1 {
+            let Range { start, end } = blocks.outputs;
+            let ranges = Vec::from_iter(divide(start.into()..end.into(), ways));
+            let ranges = ranges.into_iter().rev().map(|it| it.start as u32..it.end as u32);
+            pending.extend(ranges.map(|outputs| Blocks { outputs, ..blocks.clone() }));
+        } else {
+            let pieces = split(estimates, blocks, size, ways);
+            let each = weight(size) / pieces.len() as f64;
+            units.extend(pieces.into_iter().map(|it| (each, it)));
+        }
+    }
+    units
 }
 
 /// Divides one output by bucket where that is even, and else by the content of whole rows. Partial

@@ -2,6 +2,7 @@
 
 mod at_size;
 mod file_sizes;
+mod fuel;
 mod hot_buckets;
 mod profiles;
 mod scattered;
@@ -75,6 +76,17 @@ fn star(tables: &[Declared]) -> Query {
     }
 }
 
+impl Planner {
+    /// The commands of a call, and those of all that continue it.
+    fn and_the_rest(&mut self, tell: impl FnOnce(&mut Self) -> Vec<Command>) -> Vec<Command> {
+        let mut commands = tell(self);
+        while self.is_paused() {
+            commands.extend(self.go_on());
+        }
+        commands
+    }
+}
+
 /// Plays the scheduler for a planner, with workers whose every probe row matches once.
 pub struct Story {
     pub planner: Planner,
@@ -138,6 +150,10 @@ impl Story {
                 Command::Fail(error) => panic!("{error}"),
                 Command::Discard(_) | Command::Release(_) | Command::Finish => {}
             }
+        }
+        if self.planner.is_paused() {
+            let commands = self.planner.go_on();
+            self.obey(commands);
         }
     }
 

@@ -203,6 +203,17 @@ impl QueryExecution {
         self.enter(cx, &Entry::Started);
     }
 
+    /// Whether its planner has run out of fuel, and waits for [`Self::continue_planning`].
+    pub fn is_planning(&self) -> bool {
+        self.planner.is_paused() && matches!(self.state, QueryState::Executing(_))
+    }
+
+    pub fn continue_planning(&mut self, cx: &mut Context<'_>) {
+        if self.is_planning() {
+            self.enter(cx, &Entry::Continue);
+        }
+    }
+
     pub fn fail(&mut self, error: Error) {
         self.state.end(Err(error));
     }
@@ -269,6 +280,7 @@ impl QueryExecution {
             Entry::LookupNeedsFiles(ref keys) => {
                 self.consult(cx, |planner| planner.locate_keys(keys));
             }
+            Entry::Continue => self.consult(cx, Planner::go_on),
             Entry::StartedOver => self.void_all(cx),
             Entry::Counted { stage, slice, ref counts } => {
                 self.consult(cx, |planner| planner.progress(stage, slice, counts));

@@ -83,6 +83,8 @@ pub enum Entry<'a> {
         join: JoinId,
     },
     LookupNeedsFiles(WantedKeys),
+    /// The planner had run out of fuel, and goes on.
+    Continue,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

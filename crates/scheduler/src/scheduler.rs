@@ -3,7 +3,7 @@
 mod scratch;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub struct Scheduler {
     running: BTreeMap<QueryId, QueryExecution>,
     /// The queries that have a slice to start.
     wanting: BTreeSet<QueryId>,
+    /// The queries whose planners have paused. Each step lets the first go on.
+    planning: VecDeque<QueryId>,
     admission: Admission,
     shares: Shares,
     due_orders: DueOrders,
@@ -76,8 +78,26 @@ impl Scheduler {
         now: Duration,
         events: impl IntoIterator<Item = Event>,
     ) -> Vec<Action> {
+        self.step_while(now, events, Self::has_more_to_place)
+    }
+
+    /// As [`Self::step_all`], but leaves planners that have paused to later steps.
+    pub fn step_and_place(
+        &mut self,
+        now: Duration,
+        events: impl IntoIterator<Item = Event>,
+    ) -> Vec<Action> {
+        self.step_while(now, events, Self::is_out_of_effort)
+    }
+
+    fn step_while(
+        &mut self,
+        now: Duration,
+        events: impl IntoIterator<Item = Event>,
+        has_more: fn(&Self) -> bool,
+    ) -> Vec<Action> {
         let mut actions = self.step_briefly(now, events);
-        while self.has_more_to_place() {
+        while has_more(self) {
             actions.extend(self.step_briefly(now, []));
         }
         let named = actions.into_iter().map(|action| match action {
@@ -87,8 +107,13 @@ impl Scheduler {
         named.collect()
     }
 
-    /// Whether the last step ran out of effort. Any next step goes on from there, even one with no event.
+    /// Whether the last step, or a planner, ran out of effort. Any next step goes on from there, even
+    /// one with no event.
     pub fn has_more_to_place(&self) -> bool {
+        self.is_out_of_effort() || !self.planning.is_empty()
+    }
+
+    fn is_out_of_effort(&self) -> bool {
         self.effort >= EFFORT_A_STEP
     }
 
@@ -109,10 +134,15 @@ impl Scheduler {
         }
         let (mut actions, mut quiet) = (Vec::new(), !self.has_more_to_place());
         self.effort = 0;
+        let paused = self.planning.front().copied();
         for event in events {
             quiet &=
                 matches!(event, Event::Tick | Event::Reported { report: Report::Heartbeat(_), .. });
             self.handle(event, &mut actions);
+        }
+        if let Some(query) = paused {
+            self.planning.retain(|&other| other != query);
+            self.with_query(query, &mut actions, QueryExecution::continue_planning);
         }
         if !quiet || !actions.is_empty() {
             self.admit_and_place(&mut actions, MOST_OFFERS);
@@ -520,7 +550,7 @@ impl Scheduler {
         let extras = self.wanting.iter().filter_map(|query| self.running.get(query));
         let most_extra = extras.map(QueryExecution::most_beside_slots).max().unwrap_or(1);
         while offers > 0
-            && !self.has_more_to_place()
+            && !self.is_out_of_effort()
             && let Some(Reverse(own)) = order.pop()
         {
             let gives_way = |query| self.shares.rank(query, slots) > own;
@@ -585,6 +615,9 @@ impl Scheduler {
                     execution.enqueue(self.limits.admission_budget)
                 }
                 _ => {}
+            }
+            if execution.is_planning() && !self.planning.contains(&query) {
+                self.planning.push_back(query);
             }
             self.shares.revise(query, execution.need(&self.workers));
             match execution.wants_slots() {

@@ -20,6 +20,8 @@ struct Before {
 impl Planner {
     /// Puts the pivot's replacement at `address`. The record goes out before any work can start under it.
     pub(crate) fn apply(&mut self, address: &Address, pivot: Pivot) {
+        // A pivot that comes during a pause may change a join that has reached a gate.
+        self.gates.clear();
         let path = address.path(pivot.takes_filters);
         let old = self.node_mut(path).clone();
         let before_split = (pivot.kind == PivotKind::SplitSkew).then(|| self.join_estimates());

@@ -46,6 +46,7 @@ enum Question {
     Searches,
     Diverts,
     SplitsByKey,
+    Pauses,
 }
 
 impl Chaos {
@@ -91,6 +92,11 @@ impl Chaos {
     /// Whether a join's hot buckets are split by key, however little their other keys cost.
     pub fn splits_by_key(&self, join: JoinId) -> bool {
         self.draws(Question::SplitsByKey, join.0, 0.6)
+    }
+
+    /// Whether the planner has no fuel, so that other events come between all parts of its work.
+    pub fn pauses(&self) -> bool {
+        self.draws(Question::Pauses, 0, 0.25)
     }
 
     /// Whether a stage reads through relays that would not pay.

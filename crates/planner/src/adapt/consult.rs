@@ -1,6 +1,7 @@
 //! Shows every join to the rules, from the top down, until none of them has a proposal.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use pivotwell_protocol::{ExprId, JoinId, Operator, PivotKind};
 
@@ -182,15 +183,20 @@ impl Planner {
         path[1..].iter().fold(root, |node, &child| node.children_mut().swap_remove(child))
     }
 
-    /// Applies pivots until no rule proposes one. `gates` are where the launcher has stopped.
-    pub(crate) fn adapt(&mut self, mut gates: BTreeMap<JoinId, Gate>) {
-        let mut review = None;
+    /// Applies pivots until no rule proposes one. Says whether it got that far with its fuel. If not,
+    /// it has either applied a pivot or passed a join of its review, so it cannot pause without end.
+    pub(crate) fn adapt(&mut self) -> bool {
+        let (mut gates, mut review) = (take(&mut self.gates), self.review.take());
         loop {
             self.settle();
             // A review's own pivots change the estimates too. That is no count, and calls for no other.
             review = self.begin_review(review.is_none()).or(review);
             if !self.consult(review.as_mut(), &mut gates) {
                 break;
+            }
+            if !self.estimates.effort.has_fuel_for(0) {
+                (self.gates, self.review) = (gates, review);
+                return false;
             }
         }
         if self.estimates.effort.is_spent() {
@@ -199,6 +205,7 @@ impl Planner {
             self.add_fetches(&review.trigger);
             (self.considered, self.postponed) = (self.join_estimates(), None);
         }
+        true
     }
 
     /// The effort has run out, in the middle of a `review` or before one could begin.
@@ -213,13 +220,14 @@ impl Planner {
         self.postponed.is_some() && !self.estimates.effort.is_saving()
     }
 
-    /// Applies the first proposal, and says whether there was one.
+    /// Applies the first proposal. Says whether there was one, or the fuel ran out during a review.
     fn consult(
         &mut self,
         mut review: Option<&mut Review>,
         gates: &mut BTreeMap<JoinId, Gate>,
     ) -> bool {
         let (situation, mut passed, mut proposal) = (self.situation(), Vec::new(), None);
+        let mut is_cut_short = false;
         for Place { address, join, needed, filters, order_worth } in self.places() {
             let gate = gates.get(&join.id).copied();
             let review = review.as_deref();
@@ -244,6 +252,10 @@ impl Planner {
             }
             let expected = join.expected_build.or_else(|| Some(self.expected_build(join, &needed)));
             passed.push((address, site.decides, site.starts, expected));
+            is_cut_short = site.review.is_some() && !self.estimates.effort.has_fuel_for(0);
+            if is_cut_short {
+                break;
+            }
         }
         for (address, decided, started, expected) in passed {
             let Plan::Join(join) = self.node_mut(&address.path) else { continue };
@@ -255,7 +267,7 @@ impl Planner {
                 review.pass(join.id);
             }
         }
-        let Some((address, join, pivot)) = proposal else { return false };
+        let Some((address, join, pivot)) = proposal else { return is_cut_short };
         // What was asked at a gate was asked of the join as it stood.
         gates.remove(&join);
         if let Some(review) = review {

@@ -170,6 +170,7 @@ impl Situation<'_> {
         plan.visit(&mut |_| _ = self.estimates.effort.spend(10));
         let mut rest = plan.clone();
         for stage in plan.driving_stages() {
+            self.estimates.effort.burn(self.stage(stage).portions.len() / 2);
             subtract(&mut rest, stage, self.stage(stage));
         }
         rest

@@ -1,6 +1,6 @@
 //! What has been committed to an exchange. It only grows, but for an unrepeatable output that is replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pivotwell_protocol::{
@@ -9,6 +9,7 @@ use pivotwell_protocol::{
 };
 
 use super::Scans;
+use super::output_sums::OutputSums;
 
 /// So many times the rows that a `LIMIT` needs, and so many more, will do even on one holder, which
 /// may be the only one. The chance that another draw then falls short is below one in 10¹².
@@ -17,6 +18,9 @@ const AMPLE_MARGIN: u64 = 64;
 /// A bucket is hot if what was reported of it exceeds so many mean buckets of the whole exchange. In an
 /// output of a few rows each one stands out, and with enough such outputs every bucket is reported.
 const MEANS_OF_A_HOT_BUCKET: u64 = 3;
+/// Beyond so many sort keys, neighbours are merged into half as many. That leaves a few for each slice
+/// of the widest stage.
+const MOST_SAMPLES: usize = 131_072;
 
 #[derive(Clone, Debug)]
 pub struct Exchange {
@@ -31,14 +35,15 @@ pub struct Exchange {
     sketched: BTreeMap<ColumnId, Rows>,
     /// For each sketched column, the sum of its outputs' own counts of values.
     pub values_apart: BTreeMap<ColumnId, f64>,
-    /// Lower bounds: only the outputs in which a bucket stood out are counted.
-    reported_buckets: BTreeMap<u16, Size>,
-    /// Those of them that stand out in the whole exchange.
+    sums: OutputSums,
+    /// The buckets that stand out in the whole exchange. Their sizes are lower bounds, since only the
+    /// outputs in which a bucket stood out are counted.
     pub hot_buckets: BTreeMap<u16, Size>,
+    in_hot_buckets: Size,
     /// By their hashes, the rows of the keys that have much of a hot bucket. These are estimates.
     pub hot_keys: BTreeMap<u64, Rows>,
     /// Sort keys, each with the number of rows that it stands for.
-    pub samples: Vec<(SortBoundary, f64)>,
+    pub samples: BTreeMap<SortBoundary, f64>,
     /// Of the sorted input of a divided window: all of its ranges, which are about equally large.
     pub window_ranges: Vec<Blocks>,
     /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
@@ -90,10 +95,11 @@ impl Exchange {
             sketches: Vec::new(),
             sketched: BTreeMap::new(),
             values_apart: BTreeMap::new(),
-            reported_buckets: BTreeMap::new(),
+            sums: OutputSums::default(),
+            in_hot_buckets: Size::default(),
             hot_buckets: BTreeMap::new(),
             hot_keys: BTreeMap::new(),
-            samples: Vec::new(),
+            samples: BTreeMap::new(),
             window_ranges: Vec::new(),
             enough: None,
             by_round: None,
@@ -119,12 +125,12 @@ impl Exchange {
             count_varies,
             hot_buckets: output.hot_buckets.clone(),
         });
-        self.add_reported(&output.hot_buckets);
+        self.sums.push(output.size, &output.hot_buckets);
+        self.judge_buckets(output.hot_buckets.iter().map(|hot| hot.bucket));
         for &(hash, rows) in &output.hot_keys {
             *self.hot_keys.entry(hash).or_default() += rows;
         }
-        let weight = output.size.rows.0 as f64 / output.samples.len().max(1) as f64;
-        self.samples.extend(output.samples.iter().map(|sample| (sample.clone(), weight)));
+        self.add_samples(output);
         for sketch in &output.sketches {
             *self.sketched.entry(sketch.column).or_default() += output.size.rows;
             *self.values_apart.entry(sketch.column).or_default() += sketch.distinct.estimate();
@@ -141,22 +147,36 @@ impl Exchange {
         (held.holder, held.size) = (holder, output.size);
         held.hot_buckets.clone_from(&output.hot_buckets);
         self.size = self.outputs.iter().map(|held| held.size).sum();
-        let reported: Vec<_> =
-            self.outputs.iter().flat_map(|it| &it.hot_buckets).copied().collect();
-        (self.reported_buckets, self.hot_buckets) = Default::default();
-        self.add_reported(&reported);
+        (self.sums, self.hot_buckets) = Default::default();
+        self.outputs.iter().for_each(|held| self.sums.push(held.size, &held.hot_buckets));
+        self.judge_buckets(0..BUCKETS);
     }
 
-    /// The mean only grows, so no bucket can have become hot but these.
-    fn add_reported(&mut self, buckets: &[HotBucket]) {
-        for hot in buckets {
-            let reported = self.reported_buckets.entry(hot.bucket).or_default();
-            *reported += hot.size;
-            self.hot_buckets.insert(hot.bucket, *reported);
+    fn add_samples(&mut self, output: &Output) {
+        let weight = output.size.rows.0 as f64 / output.samples.len().max(1) as f64;
+        for sample in &output.samples {
+            *self.samples.entry(sample.clone()).or_default() += weight;
         }
+        if self.samples.len() <= MOST_SAMPLES {
+            return;
+        }
+        let least = self.size.rows.0 as f64 / (MOST_SAMPLES / 2) as f64;
+        let mut samples = Vec::from_iter(std::mem::take(&mut self.samples));
+        samples.dedup_by(|next, last| {
+            let merges = last.1 < least;
+            last.1 += if merges { next.1 } else { 0.0 };
+            merges
+        });
+        self.samples = samples.into_iter().collect();
+    }
+
+    /// The mean only grows, so no bucket can have become hot but those just `reported`.
+    fn judge_buckets(&mut self, reported: impl Iterator<Item = u16>) {
+        self.hot_buckets.extend(reported.map(|it| (it, self.sums.reported_in_all(it))));
         let least = |all: u64| all.saturating_mul(MEANS_OF_A_HOT_BUCKET) / u64::from(BUCKETS);
         let (rows, bytes) = (least(self.size.rows.0), least(self.size.bytes.0));
         self.hot_buckets.retain(|_, size| size.rows.0 > rows || size.bytes.0 > bytes);
+        self.in_hot_buckets = self.hot_buckets.values().copied().sum();
     }
 
     /// Whether it may be sealed at once. Rows that may not come back if they are lost count only as
@@ -205,33 +225,50 @@ impl Exchange {
                 bytes: Bytes(bytes.0.div_ceil(ranges)),
             };
         }
-        if blocks.outputs.len() == self.outputs.len() {
-            let hot = self.hot_buckets.iter().map(|(&bucket, &size)| HotBucket { bucket, size });
-            return selected_size(self.size, hot, &blocks.selection);
+        let Blocks { outputs, selection, .. } = blocks;
+        let (buckets, [all, reported]) = (selected_buckets(selection), self.sums.totals(outputs));
+        if outputs.len() == self.outputs.len() {
+            let hot = self.hot_buckets.range(buckets);
+            let hot = hot.map(|(&bucket, &size)| HotBucket { bucket, size });
+            selected_size(all, self.in_hot_buckets, hot, selection)
+        } else if outputs.len() <= buckets.len() {
+            let held = &self.outputs[outputs.start as usize..outputs.end as usize];
+            let hot = held.iter().flat_map(|output| &output.hot_buckets).copied();
+            selected_size(all, reported, hot.filter(|it| buckets.contains(&it.bucket)), selection)
+        } else {
+            selected_size(all, reported, self.sums.reported(outputs, buckets), selection)
         }
-        let held = &self.outputs[blocks.outputs.start as usize..blocks.outputs.end as usize];
-        let sizes = held.iter().map(|output| {
-            selected_size(output.size, output.hot_buckets.iter().copied(), &blocks.selection)
-        });
-        sizes.sum()
+    }
+
+    /// The hot buckets that any of these `outputs` has reported.
+    pub fn hot_buckets_of(&self, outputs: &Range<u32>) -> BTreeSet<u16> {
+        let held = &self.outputs[outputs.start as usize..outputs.end as usize];
+        let reported = held.iter().flat_map(|output| &output.hot_buckets).map(|hot| hot.bucket);
+        reported.filter(|bucket| self.hot_buckets.contains_key(bucket)).collect()
+    }
+
+    /// The exact size of these `outputs`.
+    pub fn size_of_outputs(&self, outputs: &Range<u32>) -> Size {
+        self.sums.totals(outputs)[0]
     }
 }
 
-/// Takes the buckets that did not stand out to be all alike.
-fn selected_size(all: Size, hot: impl Iterator<Item = HotBucket>, selection: &Selection) -> Size {
+/// Takes the buckets that did not stand out to be all alike. Those that did have `anywhere` in all, and
+/// `hot` has at least those of them that the selection touches.
+fn selected_size(
+    all: Size,
+    anywhere: Size,
+    hot: impl Iterator<Item = HotBucket>,
+    selection: &Selection,
+) -> Size {
     let buckets = selection.buckets();
     let portion = match selection {
         Selection::Shares { shares, of, .. } => shares.len() as f64 / f64::from(*of),
         _ if buckets == ALL_BUCKETS => return all,
         _ => 1.0,
     };
-    let (mut inside, mut anywhere) = (Size::default(), Size::default());
-    for hot in hot {
-        anywhere += hot.size;
-        if buckets.share_of(&BucketRange::of(hot.bucket)) >= 0.5 {
-            inside += hot.size;
-        }
-    }
+    let inside = hot.filter(|hot| buckets.share_of(&BucketRange::of(hot.bucket)) >= 0.5);
+    let inside: Size = inside.map(|hot| hot.size).sum();
     let selected = |of: fn(&Size) -> u64| {
         let ordinary = of(&all).saturating_sub(of(&anywhere)) as f64;
         let even = ordinary * buckets.share_of(&ALL_BUCKETS);
@@ -274,6 +311,15 @@ pub fn in_buckets(parts: &[Blocks], buckets: impl Into<BucketRange>) -> Vec<Bloc
 
 /// Those of the hashed `parts` that lie in `ranges`, which must not overlap.
 pub fn restricted(parts: &[Blocks], ranges: &[impl Into<BucketRange> + Clone]) -> Vec<Blocks> {
-    let ranges = ranges.iter().cloned().map(Into::into);
-    parts.iter().flat_map(|part| ranges.clone().filter_map(|range| part.within(&range))).collect()
+    let mut ranges: Vec<BucketRange> = ranges.iter().cloned().map(Into::into).collect();
+    ranges.retain(|range| !range.prefixes.is_empty());
+    ranges.sort_by_key(|range| range.prefixes.start);
+    let mut within = Vec::new();
+    for part in parts {
+        let own = part.selection.buckets().prefixes;
+        let from = ranges.partition_point(|range| range.prefixes.end <= own.start);
+        let met = ranges[from..].iter().take_while(|range| range.prefixes.start < own.end);
+        within.extend(met.filter_map(|range| part.within(range)));
+    }
+    within
 }

@@ -6,6 +6,7 @@
 mod domain;
 mod exchange;
 mod guards;
+mod output_sums;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +25,8 @@ use crate::query::{Column, Expr, Filing, RoundOrder, Table};
 
 /// A catalog whose row count is off by more than this is not believed about distinct values either.
 const DOUBT_FACTOR: f64 = 2.0;
+/// The reports of fewer outputs are quicker to walk than the hot buckets of their exchange.
+const FEW_OUTPUTS: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub struct Estimates {
@@ -248,16 +251,21 @@ impl Estimates {
 
     /// The estimated size of sealed blocks. It is exact when they span all buckets.
     pub fn parts_size(&self, parts: &[Blocks]) -> Size {
+        self.effort.burn(parts.len());
         parts.iter().map(|part| self.exchange(part.exchange).size_of(part)).sum()
     }
 
     /// A measured size that these blocks cannot exceed.
     pub fn parts_bound(&self, parts: &[Blocks]) -> Size {
-        let outputs: BTreeSet<_> = parts
-            .iter()
-            .flat_map(|part| part.outputs.clone().map(|output| (part.exchange, output as usize)))
-            .collect();
-        outputs.into_iter().map(|(id, output)| self.exchange(id).outputs[output].size).sum()
+        self.effort.burn(parts.len());
+        let mut ranges = Vec::from_iter(parts.iter().map(|it| (it.exchange, it.outputs.clone())));
+        ranges.sort_unstable_by_key(|(exchange, outputs)| (*exchange, outputs.start));
+        ranges.dedup_by(|next, last| {
+            let touches = next.0 == last.0 && next.1.start <= last.1.end;
+            last.1.end = if touches { last.1.end.max(next.1.end) } else { last.1.end };
+            touches
+        });
+        ranges.iter().map(|(id, outputs)| self.exchange(*id).size_of_outputs(outputs)).sum()
     }
 
     /// The buckets that stood out in these blocks, with their sizes there.
@@ -265,7 +273,17 @@ impl Estimates {
         let mut hot = BTreeMap::new();
         for part in parts {
             let exchange = self.exchange(part.exchange);
-            for (&bucket, &size) in exchange.hot_buckets.range(selected_buckets(&part.selection)) {
+            let buckets = selected_buckets(&part.selection);
+            // Of a few outputs, only the buckets that they reported themselves can be hot in them.
+            if part.outputs.len() < exchange.outputs.len().min(FEW_OUTPUTS) {
+                let own = exchange.hot_buckets_of(&part.outputs);
+                for bucket in own.into_iter().filter(|bucket| buckets.contains(bucket)) {
+                    let inside = in_buckets(std::slice::from_ref(part), bucket..bucket + 1);
+                    *hot.entry(bucket).or_default() += self.parts_size(&inside);
+                }
+                continue;
+            }
+            for (&bucket, &size) in exchange.hot_buckets.range(buckets) {
                 let whole = part.outputs.len() == exchange.outputs.len()
                     && matches!(&part.selection, Selection::Buckets(own)
                         if own.share_of(&(bucket..bucket + 1).into()) == 1.0);

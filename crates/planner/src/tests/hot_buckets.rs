@@ -47,7 +47,8 @@ fn splits(busy_rows: u64) -> Vec<Adaptation> {
             let counts = Counts { source: Rows(rows), written: Rows(rows), ..Counts::default() };
             let finished = Finished { counts, outputs, inline_result: None };
             let worker = WorkerId(slice as u32 % capacity.workers);
-            commands.extend(planner.commit(stage.id, slice, worker, &finished));
+            commands
+                .extend(planner.and_the_rest(|it| it.commit(stage.id, slice, worker, &finished)));
         }
     }
     splits

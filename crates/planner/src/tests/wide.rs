@@ -66,7 +66,9 @@ impl Traffic {
                         Size { rows: Rows(bytes as u64 / ROW_BYTES), bytes: Bytes(bytes as u64) };
                     let outputs = vec![Output { exchange, size, ..Output::default() }];
                     let finished = Finished { outputs, ..Finished::default() };
-                    commands.extend(planner.commit(stage.id, slice, WorkerId(worker), &finished));
+                    commands.extend(planner.and_the_rest(|it| {
+                        it.commit(stage.id, slice, WorkerId(worker), &finished)
+                    }));
                 }
             }
         }

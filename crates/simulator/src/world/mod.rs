@@ -364,7 +364,7 @@ impl World {
                 self.draining.insert(*worker);
             }
         }
-        let actions = self.coordinators[at].scheduler.step_all(self.now, events);
+        let actions = self.coordinators[at].scheduler.step_and_place(self.now, events);
         self.coordinators[at].scheduler.check_invariants().map_err(|broken| broken.to_string())?;
         if !self.network.is_whole(self.now)
             && self.coordinators[at].scheduler.workers().any(|worker| worker.cut_off)

@@ -180,7 +180,8 @@ impl Model {
             lineages: BTreeMap::new(),
             outcome: Outcome::default(),
         };
-        let (mut commands, mut pending) = (run.planner.start(), VecDeque::new());
+        let (mut commands, mut pending) =
+            (run.planner.and_the_rest(Planner::start), VecDeque::new());
         let mut lengths = BTreeMap::new();
         loop {
             for command in commands {
@@ -207,8 +208,9 @@ impl Model {
             }
             let Some((stage, slice)) = pending.pop_front() else { return run.outcome };
             let finished = run.execute(stage, slice);
-            commands =
-                run.planner.commit(stage, slice, WorkerId(slice as u32 % workers), &finished);
+            commands = run.planner.and_the_rest(|it| {
+                it.commit(stage, slice, WorkerId(slice as u32 % workers), &finished)
+            });
         }
     }
 }
