@@ -5,6 +5,9 @@ from pathlib import Path
 
 from harness.cluster import Cluster, Node, wait_until
 
+#: In a worker's folder, each holds the id of its cluster.
+CLUSTER_FILES = ["cluster", "cluster.copy"]
+
 
 def copies_on(worker: Node) -> list[Path]:
     return sorted((worker.dir / "tables").glob("*.parquet"))

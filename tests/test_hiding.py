@@ -212,4 +212,4 @@ def test_secrets_on_disk_are_their_owners_alone(cluster, tmp_path):
             subprocess.run([paths.PROGRAM, *command], check=True, capture_output=True)
     files = [it for root in (cluster.folder, tmp_path) for it in root.rglob("*") if it.is_file()]
     exposed = {file.name for file in files if is_exposed(file) and file.stat().st_size}
-    assert exposed <= {cluster.log.name, "disk", "stamp", "cluster"}
+    assert exposed <= {cluster.log.name, "disk", "stamp", "cluster", "cluster.copy"}

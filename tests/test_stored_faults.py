@@ -445,7 +445,8 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
             loaded.start()
         # Even workers that have forgotten their cluster keep their files.
         for worker in loaded.workers:
-            (worker.dir / "cluster").unlink()
+            for name in disks.CLUSTER_FILES:
+                (worker.dir / name).unlink()
     loaded.start()
     assert set(disks.worker_states(loaded).values()) == {"ahead of the catalog"}
     assert error_of(loaded, "CREATE TABLE u AS SELECT 1").sqlstate == "55000"

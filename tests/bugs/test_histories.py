@@ -15,6 +15,7 @@ import pytest
 
 from harness import disks, namespaces, paths, ports, web
 from harness.cluster import Cluster, Node, wait_until
+from harness.disks import CLUSTER_FILES
 from harness.postgres import Postgres
 from tests.bugs import known_issue
 from tests.bugs.test_catalog import kill_all, snapshot, state_of
@@ -760,21 +761,28 @@ def test_ops66_a_worker_that_has_lost_its_clusters_id_keeps_no_others(tmp_path):
     with started(tmp_path / "own") as cluster, started(tmp_path / "other") as other:
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
         (worker := cluster.workers[0]).kill()
-        (worker.dir / "cluster").write_bytes(bytes(36))
+        for name in CLUSTER_FILES:
+            (worker.dir / name).write_bytes(bytes(36))
         await_state(other, [stray := add_worker(other, "stray", worker.dir)], AHEAD)
         stray.kill()
-        assert (worker.dir / "cluster").read_bytes() == bytes(36)
+        assert {(worker.dir / name).read_bytes() for name in CLUSTER_FILES} == {bytes(36)}
         cluster.restart(worker)
         await_state(cluster, [worker], "active")
 
 
-@known_issue("it cannot know the other cluster for a stranger", fails_with="it stopped the other")
-def test_ops66_nor_does_it_stop_another_cluster(tmp_path):
+UNKNOWING = known_issue("it cannot know a stranger", fails_with="it stopped the other")
+
+
+@pytest.mark.parametrize(
+    "damaged", [*([it] for it in CLUSTER_FILES), pytest.param(CLUSTER_FILES, marks=UNKNOWING)]
+)
+def test_ops66_nor_does_it_stop_another_cluster(tmp_path, damaged):
     with started(tmp_path / "own") as cluster, started(tmp_path / "other") as other:
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
         run(other, "CREATE TABLE t AS SELECT 2 AS n")
         (worker := cluster.workers[0]).kill()
-        (worker.dir / "cluster").write_bytes(bytes(36))
+        for name in damaged:
+            (worker.dir / name).write_bytes(bytes(36))
         stray = add_worker(other, "stray", worker.dir)
         wait_until(
             lambda: not stray.alive or disks.worker_states(other).get("stray") == AHEAD,

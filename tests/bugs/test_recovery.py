@@ -248,7 +248,8 @@ def test_p16_another_clusters_catalog_cannot_read_an_archive(cluster, tmp_path):
         backup = back_up(other)
     replace_catalog(cluster, backup)
     for worker in cluster.workers:
-        (worker.dir / "cluster").unlink()
+        for name in disks.CLUSTER_FILES:
+            (worker.dir / name).unlink()
     before = [records(worker) for worker in cluster.workers]
     cluster.start()
     assert "lacks its key" in str(error_of(cluster, RECOVER))

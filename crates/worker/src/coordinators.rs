@@ -27,10 +27,11 @@ const FOR_ITS_DISK: Duration = Duration::from_secs(4);
 /// The machine of a coordinator that has stopped refuses a call sooner. One that is cut off may still run.
 const FOR_AN_ANSWER: Duration = Duration::from_secs(1);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
-const CLUSTER_FILE: &str = "cluster";
+/// Each holds the cluster's id, so that damage to one does not let the disk join another cluster.
+const CLUSTER_FILES: [&str; 2] = ["cluster", "cluster.copy"];
 
 pub struct Coordinators {
-    cluster_file: PathBuf,
+    cluster_files: [PathBuf; 2],
     state: Mutex<State>,
 }
 
@@ -53,9 +54,9 @@ impl State {
 
 impl Coordinators {
     pub fn new(dir: &Path) -> Self {
-        let cluster_file = dir.join(CLUSTER_FILE);
-        let cluster = read_cluster_id(&cluster_file);
-        Self { cluster_file, state: Mutex::new(State { cluster, ..State::default() }) }
+        let cluster_files = CLUSTER_FILES.map(|name| dir.join(name));
+        let cluster = cluster_files.iter().find_map(|file| read_cluster_id(file));
+        Self { cluster_files, state: Mutex::new(State { cluster, ..State::default() }) }
     }
 
     pub fn list(&self, coordinators: BTreeMap<String, String>) {
@@ -73,6 +74,9 @@ impl Coordinators {
             state.is_unrecorded = true;
         } else if state.cluster.as_ref() != Some(&host.cluster) {
             self.record(&host.cluster)?;
+        } else if !state.ever_joined {
+            // One of the files may be damaged or missing. The other serves if this fails.
+            drop(self.record(&host.cluster));
         }
         state.joined.insert(host.name.clone());
         (state.cluster, state.ever_joined) = (Some(host.cluster.clone()), true);
@@ -80,13 +84,16 @@ impl Coordinators {
     }
 
     fn record(&self, cluster: &str) -> Result<()> {
-        let draft = self.cluster_file.with_extension("new");
-        std::fs::write(&draft, cluster)
-            .and_then(|()| std::fs::rename(&draft, &self.cluster_file))
-            .map_err(|cause| {
-                let message = format!("cannot write {}: {cause}", self.cluster_file.display());
-                Error::new(SqlState::IO_ERROR, message)
+        let is_right =
+            |file: &PathBuf| std::fs::read(file).is_ok_and(|it| it == cluster.as_bytes());
+        self.cluster_files.iter().filter(|file| !is_right(file)).try_for_each(|file| {
+            let draft = file.with_extension("new");
+            let written =
+                std::fs::write(&draft, cluster).and_then(|()| std::fs::rename(&draft, file));
+            written.map_err(|cause| {
+                Error::new(SqlState::IO_ERROR, format!("cannot write {}: {cause}", file.display()))
             })
+        })
     }
 
     /// Makes up for what [`Self::admit`] has put off. After a failure, the next call tries again.
