@@ -20,6 +20,5 @@ Version 18.3 is told from other Java clients by a cookie, which only it returns.
 
 **Cost.** A program on a UTC JVM must add `timezone=UTC` to its URL, or its user needs `ALTER USER … SET timezone`. What the driver drops before it sends is in [k81](k81-jdbc-converts-values.md).
 
-**Why its first reproduction still fails.** It accepts the right row or a refusal, but catches only `SQLException`. The server refuses with 0A000, and version 19.0 lets that out of
-a prepared `executeQuery` as a `FlightRuntimeException`, so the program ends. No wrong row is given. Putting the refusal off until the answer is fetched might change the exception's
-class, and was not tried. The known issues name the class.
+**Fix, of the exception's class.** The driver lets an error of `GetFlightInfo` out as a `FlightRuntimeException`, which a `catch` of `SQLException` misses.
+So version 19 is refused when it fetches the answer. Version 18.3 lets out an error of either call, and its test is expected to fail.

@@ -294,6 +294,23 @@ def test_k79_a_java_client_that_sends_transactions_has_them_whole(java, db, logi
     assert keys(db) == [1, 2], lines
 
 
+@pytest.mark.parametrize(
+    "version",
+    [
+        pytest.param("18.3.0", marks=known_issue("it is unchecked", fails_with="FlightRun")),
+        "19.0.0",
+    ],
+)
+def test_k77_the_refusal_of_an_instant_is_an_sql_exception(jdbc):
+    body = """attempt(() -> {
+        var bound = c.prepareStatement("SELECT now() = ?");
+        bound.setTimestamp(1, new Timestamp(0));
+        bound.executeQuery();
+    });"""
+    (refusal,) = jdbc(body, "", "Europe/Berlin")
+    assert refusal.startswith("java.sql.SQL") and "0A000" in refusal, refusal
+
+
 @each_jdbc
 def test_k77_an_instant_is_bound_only_if_the_url_names_the_zone(jdbc):
     body = """attempt(() -> {

@@ -161,15 +161,17 @@ impl Client {
     }
 }
 
+pub fn unnamed_zone() -> Error {
+    let message =
+        "Arrow's JDBC driver cannot bind a timestamptz unless its URL names the JVM's time zone";
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_detail("It sends the time on the JVM's clock, without an offset.")
+        .with_hint("Add that zone to the URL, as in timezone=UTC or timezone=Europe/Berlin.")
+}
+
 impl Restrictions {
     pub fn check_zone(self, session: &Turn) -> Result<()> {
-        if !self.needs_zone || session.has_named_zone() {
-            return Ok(());
-        }
-        let message = "Arrow's JDBC driver cannot bind a timestamptz unless its URL names the JVM's time zone";
-        Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_detail("It sends the time on the JVM's clock, without an offset.")
-            .with_hint("Add that zone to the URL, as in timezone=UTC or timezone=Europe/Berlin."))
+        if self.needs_zone && !session.has_named_zone() { Err(unnamed_zone()) } else { Ok(()) }
     }
 
     /// Comes before the first statement of a text runs.

@@ -21,7 +21,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::actions::ACTIONS;
 use super::call::{Call, Notes, Ran, after_earlier_effects};
-use super::client::Client;
+use super::client::{Client, unnamed_zone};
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
 use super::incoming::Allowance;
@@ -91,8 +91,13 @@ impl Service {
         let call = self.call_to_run(&command, &prepared).await?;
         let values = self.flight_session.failing_in(call.scope, prepared.only_run().await).await?;
         let is_unlike_jdbc = is_unlike_jdbc(&command, &prepared);
-        let (Ran { outcome, numeric, has_committed }, interrupt) =
-            self.flight_session.run(prepared.sql, values, call).await?;
+        let ran = self.flight_session.run(prepared.sql, values, call).await;
+        // The driver fetches at once, and only an error of that call becomes an `SQLException`.
+        if self.client.is_surely_jdbc() && ran.as_ref().err() == Some(&unnamed_zone()) {
+            let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
+            return complete(schema_bytes(&no_columns())?, vec![endpoint]);
+        }
+        let (Ran { outcome, numeric, has_committed }, interrupt) = ran?;
         match outcome {
             Outcome::Rows(answer) => {
                 let FlightSession { identity, account, .. } = &*self.flight_session;
@@ -315,6 +320,9 @@ impl Service {
     async fn get(&self, ticket: Bytes) -> Result<Messages<FlightData>> {
         match command(ticket.clone())? {
             Command::TicketStatementQuery(_) => self.read(&ticket, None).await,
+            Command::CommandPreparedStatementQuery(_) if self.client.is_surely_jdbc() => {
+                Err(unnamed_zone())
+            }
             command => {
                 // ADBC asks for this alone, and only as it connects.
                 let informs = matches!(&command, Command::CommandGetSqlInfo(it)
