@@ -71,6 +71,14 @@ def test_one_file_keeps_the_order_and_is_replaced_whole(client, tmp_path):
     assert_fails(client, f"COPY (SELECT 1) TO '{tmp_path}/.bashrc' (FORMAT csv)", "22023")
 
 
+def test_exported_texts_and_bytes_are_plain(client, tmp_path):
+    file = tmp_path / "out.parquet"
+    items = "'a' || value AS s, value::text::bytea AS b, ARRAY[value::text] AS l, '1'::jsonb AS j"
+    client.execute(f"COPY (SELECT {items} FROM range(3)) TO '{file}'")
+    assert "view" not in str(pq.read_schema(file))
+    assert pq.read_table(file, filters=[("s", "=", "a1")])["b"].to_pylist() == [b"1"]
+
+
 def test_a_folder_is_written_only_if_it_is_empty(lake, client, name, tmp_path):
     for folder in (tmp_path / "new/out", f"s3://lake/open/{name}"):
         assert_fails(client, f"COPY (SELECT 1 / value FROM range(9)) TO '{folder}/'", "22012")

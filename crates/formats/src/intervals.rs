@@ -80,7 +80,10 @@ fn portable(values: ArrayRef, rounding: Rounding) -> Result<ArrayRef> {
         Timestamp(Second, zone) => Timestamp(Millisecond, zone.clone()),
         Time32(Second) => Time32(Millisecond),
         Date64 => Date32,
-        own if is_json(own) => Utf8View,
+        // Views are only a way to hold these, and one that pandas cannot filter.
+        Utf8View => Utf8,
+        BinaryView => Binary,
+        own if is_json(own) => return portable(cast_strictly(&values, &Utf8View)?, rounding),
         own if is_plain_numeric(own) => {
             return as_decimals(&values, &USUAL_DECIMAL, rounding)
                 .map_err(|error| raise(Failure::Query(error)));

@@ -41,12 +41,13 @@ pub const WORKER: Owner = Owner {
         "outputs",
         "spills",
         "cluster",
+        "cluster.copy",
         "cluster.new",
         CATALOG_REPLICA,
         CATALOG_REPLICA_DRAFT,
     ],
     scratch: &["outputs", "spills", "tables/drafts"],
-    notes: &["cluster", "cluster.new", "tables/disk", "tables/stamp"],
+    notes: &["cluster", "cluster.copy", "cluster.new", "tables/disk", "tables/stamp"],
 };
 pub const COORDINATOR: Owner = Owner {
     mark: ".pivotwell-coordinator",
