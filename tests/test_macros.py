@@ -44,6 +44,38 @@ def test_each_row_and_each_call_draws_anew(connection):
     assert sorted(pairs) == [("a", "a"), ("a", "b"), ("b", "a"), ("b", "b")]
 
 
+#: It is NULL in half of the rows.
+SOMETIMES = f"nullif({COIN}, 0)"
+
+
+@pytest.mark.parametrize("rows", ["GROUP BY n % 50", "WINDOW w AS (PARTITION BY n % 50)"])
+@pytest.mark.parametrize(
+    "call, test",
+    [
+        (f"arg_max({SOMETIMES}, n)", "= 1"),
+        (f"arg_min({SOMETIMES}, {SOMETIMES})", "= 1"),
+        (f"max_by(n, n * {SOMETIMES})", "> 1000"),
+        (f"min_by(7, n) FILTER (WHERE {COIN} = 1)", "= 7"),
+        (f"max_by(n, nullif({COIN} * 0, 0))", "IS NULL"),
+        (f"group_concat(nullif({COIN} * 0, 0))", "IS NULL"),
+    ],
+)
+def test_an_aggregate_draws_once_for_each_row(connection, call, test, rows):
+    over = "OVER w" if "WINDOW" in rows else ""
+    sql = f"SELECT DISTINCT {call} {over} {test} FROM {ROWS} {rows}"
+    assert connection.execute(sql).fetchall() == [(True,)]
+
+
+def test_listagg_drops_only_the_values_that_are_null(connection):
+    (joined,) = connection.execute(f"SELECT listagg({SOMETIMES}, '') FROM {ROWS}").fetchone()
+    assert 1200 < len(joined) < 1800
+
+
+def test_a_series_draws_its_bound_once(connection):
+    sql = f"SELECT count(*) FROM generate_series(1, decode({COIN}, 0, 2, 1, 3))"
+    assert {connection.execute(sql).fetchone()[0] for _ in range(40)} == {2, 3}
+
+
 def nested(day: str, depth: int) -> str:
     return "add_months(" * depth + day + ", 1)" * depth
 
@@ -97,3 +129,10 @@ def test_a_series_takes_a_macro_of_constants(connection):
 def test_a_plan_shows_the_body(connection):
     plan = connection.execute(f"EXPLAIN SELECT id FROM a WHERE decode({COIN}, 0, k, 1, v) > 1")
     assert "apply(CASE WHEN" in "\n".join(str(row) for row in plan)
+
+
+def test_sql54_half_an_hour_between_two_offsets_is_no_hour(connection):
+    with connection.transaction():
+        connection.execute("SET LOCAL timezone = 'Australia/Lord_Howe'")
+        ends = "timestamptz '2024-01-03 00:00+00', timestamptz '2024-07-17 00:00+00'"
+        assert connection.execute(f"SELECT datediff('hour', {ends})").fetchone() == (4703,)

@@ -120,14 +120,15 @@ def test_n7_a_long_series_reaches_the_client_in_order(ours):
     assert rows == [(n,) for n in range(1, 1_200_001)]
 
 
-@known_issue(
-    "past a subquery, a series of over a million rows comes in any order",
-    strict=False,
-    fails_with="AssertionError",
-)
 def test_n7_a_long_series_keeps_its_order_past_a_subquery(agree):
     agree("""SELECT g FROM generate_series(1, 1200000) g
         WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0""")
+
+
+@known_issue("past a subquery, a limit takes any rows", strict=False, fails_with="AssertionError")
+def test_n7_so_it_does_under_a_limit(agree):
+    agree("""SELECT g FROM generate_series(1, 1200000) g
+        WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0 LIMIT 20""")
 
 
 @pytest.mark.parametrize("last", [900_000, 3_000_000])

@@ -8,6 +8,8 @@
 
 **Fix.** The planner knows a series' order. For the client its slices run and are released in that order, as those of a sort are. Under a limit each slice keeps its first rows, and only the slices before the first unfinished one count as enough.
 
-**Cost.** A slow slice holds back those after it. A query's tables have one more field. Left: a subquery between a series of over a million rows and its limit or client, where only a sort of all rows would do.
+**Cost.** A slow slice holds back those after it. A query's tables have one more field.
+
+**Past a subquery** only a sort of all rows keeps the order. It is made for a client if the series fits an `integer`. Left: under a limit, which must not wait for the last row.
 
 **Tests.** `test_n7_…` in `tests/test_implied_order.py`.

@@ -4,8 +4,8 @@
 
 **How it shows.** An item whose subquery has another, an outer join or a `UNION` is 22P02 for a row that is left out. PostgreSQL answers.
 
-**Cause,** a guess. These shapes read the outer rows a second time, and the filter does not reach that copy.
+**Cause.** Such an item reads the outer rows a second time, and the filter did not reach that copy.
 
-**Open.** Not tried, for lack of time.
+**Fix.** A condition sinks below a select list that has a subquery before the subquery is turned into joins, so both copies have it.
 
-**Test.** `test_sql29_…` in `tests/bugs/test_needless_errors.py`, which is expected to fail.
+**Test.** `test_sql29_…` in `tests/bugs/test_needless_errors.py`.

@@ -1,4 +1,4 @@
-# sql38: a vector beside an empty array (open for a vector that is NULL before `||`)
+# sql38: a vector beside an empty array
 
 **Found by** an independent test of the last fix of [q141](q141-the-catalog-showed-no-keys.md), which had made the first case.
 
@@ -16,6 +16,6 @@
 **Cost.** If that operand is a plain array that is not written out, the bounds depend on whether it is empty in that row, and no value here carries bounds.
 So a subscript of `column || indkey::int2[]` is refused with 0A000, though it was right where the column had items.
 
-**Open.** `indkey::int2[] || other` counts from 0 also where the vector is NULL or was emptied. To refuse that would refuse the usual case too, which is right. A check in each row was not tried, for lack of time.
+**The last case.** `indkey::int2[] || other` counted from 0 also where the vector was NULL or emptied. Each row is now checked, and such a row is refused with 0A000.
 
-**Tests.** `test_sql38_…` in `tests/clients/test_key_queries.py`, of which one is expected to fail. Nobody but its fixer has tried to break it.
+**Tests.** `test_sql38_…` in `tests/clients/test_key_queries.py`. Nobody but its fixer has tried to break it.

@@ -1,4 +1,4 @@
-# sql40: a vector after a bare NULL in a union (open if a plain array comes before it)
+# sql40: a vector after a bare NULL in a union
 
 **Found by** an independent test of the fix of [sql38](sql38-a-vector-beside-an-empty-array.md).
 
@@ -8,7 +8,6 @@
 
 **Fix.** A bare NULL before a vector gets its type and mark, and a union of empty sides is empty. **Cost.** None.
 
-**Open.** If a plain array follows the NULL, or the first side is a quoted array, the binder does not know the column's type, and the vector still counts from 1.
-That needs unions to be typed as they are bound, which changes every union and was not tried.
+**The rest.** If a plain array followed the NULL, or the first side was a quoted array, the vector still counted from 1. Such a side now takes the type of its first list, so a subscript is refused as it is beside any plain array.
 
-**Tests.** `test_sql40_…` in `tests/clients/test_key_queries.py`, of which one is expected to fail. Nobody but its fixer has tried to break it.
+**Tests.** `test_sql40_…` in `tests/clients/test_key_queries.py`. Nobody but its fixer has tried to break it.

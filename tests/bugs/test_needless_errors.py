@@ -71,7 +71,6 @@ def test_sql28_a_subquery_can_still_be_the_order(agree):
     agree(f"SELECT (SELECT -max(id) FROM t WHERE id <= note) FROM {NOTES} ORDER BY 1 LIMIT 2")
 
 
-@known_issue("sql29: a nested subquery meets rows that the outer WHERE drops", fails_with="22P02")
 def test_sql29_an_item_with_a_nested_subquery_raises_nothing_for_a_dropped_row(agree):
     item = "SELECT count(*) FROM t WHERE a IN (SELECT a FROM t WHERE id = ref::int)"
     agree(f"SELECT * FROM (SELECT ref, ({item}) x FROM {NOTES}) q WHERE ref <> 'n/a' ORDER BY ref")

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, cases, ours, referee, servers
 from tests.clients.test_keys import urls
 
@@ -163,9 +162,13 @@ def test_sql38_no_subscript_is_off_by_one_where_the_row_decides(agree, sql):
     agree(sql, or_refused=("0A000",))
 
 
-@known_issue("an array behind a vector that is NULL counts from 0", fails_with="AssertionError")
-def test_sql38_an_array_behind_a_missing_vector_keeps_its_bounds(agree):
-    agree(f"SELECT (nullif(k, k) || plain)[1] FROM {BOTH}")
+@cases(
+    null=f"SELECT (nullif(k, k) || plain)[1] FROM {BOTH}",
+    emptied=f"SELECT (array_remove(array_remove(k, k[0]), k[1]) || plain)[1] FROM {BOTH}",
+    appended=f"SELECT (array_append(nullif(k, k), 7::int2))[1] FROM {BOTH}",
+)
+def test_sql38_an_array_behind_a_missing_vector_is_not_off_by_one(agree, sql):
+    agree(sql, or_refused=("0A000",))
 
 
 @pytest.mark.parametrize(
@@ -191,10 +194,13 @@ def test_sql40_a_vector_after_a_bare_null_is_printed_with_spaces(agree):
         FROM (SELECT 1, NULL UNION ALL SELECT 2, indkey FROM {PRIMARY}) u (n, k) ORDER BY 1""")
 
 
-@known_issue("a vector after a bare NULL and an array counts from 1", fails_with="AssertionError")
-def test_sql40_no_subscript_is_off_by_one_after_a_bare_null_and_an_array(agree):
-    sides = f"SELECT NULL UNION ALL SELECT ARRAY[7]::int2[] UNION ALL SELECT {KEY}"
-    agree(f"SELECT k[1] FROM ({sides}) u (k) ORDER BY 1", or_refused=("0A000",))
+@pytest.mark.parametrize(
+    "first", ["NULL UNION ALL SELECT ARRAY[7]::int2[]", "NULL UNION SELECT ARRAY[70000]", "'{7}'"]
+)
+def test_sql40_no_subscript_is_off_by_one_after_a_bare_null_and_an_array(agree, first):
+    rows = f"(SELECT {first} UNION ALL SELECT {KEY}) u (k)"
+    agree(f"SELECT k[1] FROM {rows} ORDER BY 1", or_refused=("0A000",))
+    agree(f"SELECT unnest(k) FROM {rows} ORDER BY 1")
 
 
 def test_q141_a_key_has_the_name_that_it_was_given(agree):

@@ -6,7 +6,6 @@ A call gives DuckDB's answer or is refused. Those that are marked as usual may n
 """
 
 import argparse
-import math
 import random
 import sys
 import tempfile
@@ -95,7 +94,9 @@ def time_bucket(rng: random.Random, _: duckdb.DuckDBPyConnection) -> Case:
 def of_a_moment(rng: random.Random, _: duckdb.DuckDBPyConnection) -> Case:
     fields = "year quarter month week day hour minute second dayofweek isodow dayofyear weekofyear"
     name = rng.choice([*fields.split(), "dayofmonth", "last_day", "epoch", "epoch_ms"])
-    return alike(f"{name}({constant(rng)})")
+    at = constant(rng)
+    # DuckDB rounds the seconds of an instant twice. Its microseconds give the nearest float.
+    return f"{name}({at})", f"epoch_us({at}) / 1e6" if name == "epoch" else f"{name}({at})", True
 
 
 def between_moments(rng: random.Random, _: duckdb.DuckDBPyConnection) -> Case:
@@ -132,9 +133,7 @@ def answer(connection: psycopg.Connection | duckdb.DuckDBPyConnection, call: str
 
 
 def is_same(found: object, expected: object) -> bool:
-    """DuckDB rounds the seconds of an instant twice, and prints an era before the time of day."""
-    if isinstance(found, float) and isinstance(expected, float):
-        return abs(found - expected) <= math.ulp(expected)
+    """DuckDB prints an era before the time of day."""
     if isinstance(expected, str) and " (BC)" in expected:
         expected = expected.replace(" (BC)", "") + " BC"
     return found == expected

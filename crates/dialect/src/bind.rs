@@ -43,7 +43,7 @@ pub use self::keys::TableKeys;
 pub use self::kinds::printed;
 use self::scope::Scope;
 use self::select::Clauses;
-pub use self::vectors::print_vectors;
+pub use self::vectors::{print_vectors, vector_columns};
 use crate::algebra::{any_node, values};
 use crate::functions::failure;
 use crate::names::{folded, numbered};

@@ -9,6 +9,7 @@ mod casts;
 mod choices;
 mod clock;
 mod coalesce;
+mod collections;
 mod constraints;
 mod conversion;
 mod decimal;
@@ -50,7 +51,7 @@ use datafusion::logical_expr::{
 };
 use pivotwell_protocol::{Error, SqlState};
 
-pub use self::applied::{ARGUMENT, Applied, LET};
+pub use self::applied::{ARGUMENT, Application, Applied, LET};
 pub use self::arguments::{BYTES, TEXT, failure};
 pub use self::arrays::{
     ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, JOIN, OVERLAPS, READ_ARRAY,
@@ -64,7 +65,9 @@ pub use self::casts::{
 pub use self::choices::{GREATEST_FLOAT, LEAST_FLOAT, NULL_IF, NULL_IF_FLOAT};
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;
-pub use self::constraints::{CHECK_CHANGE, CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE};
+pub use self::constraints::{
+    CHECK_CHANGE, CHECK_ROW, CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE,
+};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
@@ -102,7 +105,7 @@ pub use self::sorting::{
 pub use self::stock::{stock_roles, with_all_types};
 pub use self::strings::OVERLAY;
 pub use self::text::{AT_LEAST_ZERO, quote_name};
-pub use self::vectors::{EACH_MINUS_ONE, FROM_ZERO, FromZero, SUBSCRIPTS};
+pub use self::vectors::{EACH_MINUS_ONE, FROM_ZERO, FromZero, STARTS_AS_VECTOR, SUBSCRIPTS};
 use crate::error::raise;
 use crate::sql_type::{BaseType, SqlType};
 
@@ -129,7 +132,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
     let all = all.chain([&OVERLAPS, &RANGE_KEY, &NUMERIC_SERIES, &PART_BOUNDS, &ROW_ID]);
     let all = all.chain([&crate::aggregates::SPREAD, &crate::aggregates::ZERO_LIKE]);
-    let all = all.chain([&applied::APPLY]);
+    let all = all.chain(applied::ALL).chain(collections::ALL);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -419,7 +422,12 @@ impl ScalarUDFImpl for Definition {
         let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
         let field = Field::new(self.name, self.return_type(&types)?, true);
         let declared = match call.scalar_arguments {
-            _ if self.name == LET.name() || self.name == ARGUMENT.name() => {
+            _ if self.name == Application::KeptItems.written().name() => {
+                return Ok(Arc::new(field.with_metadata(call.arg_fields[2].metadata().clone())));
+            }
+            _ if self.name == ARGUMENT.name()
+                || Application::ALL.iter().any(|it| it.written().name() == self.name) =>
+            {
                 return Ok(Arc::new(field.with_metadata(call.arg_fields[0].metadata().clone())));
             }
             _ if self.name == DIMENSIONS.name() => return Ok(Arc::new(with_dimensions(field))),

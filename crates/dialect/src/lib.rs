@@ -53,18 +53,18 @@ mod with;
 pub use accepted::check as check_accepted;
 pub use aggregates::{Collector, Fold, is_exact_aggregate};
 pub use algebra::values;
-pub use bind::{TABLE_OID, TableKeys, VECTORS, print_vectors, printed};
+pub use bind::{TABLE_OID, TableKeys, VECTORS, print_vectors, printed, vector_columns};
 pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::first_match::{first_match_order, rank_matches};
 pub use functions::{
-    Applied, Attempt, CHECK_CHANGE, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json,
-    NAMED_CAST, PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to,
-    float_text, has_dimensions, holds_plain_numeric, is_internal, is_number, is_plain_numeric,
-    is_round_number, is_row, moved_range_keys, operator_of, padded_width, plain_numeric, print,
-    provisional_type, quote_name, read_bytea, type_as_written, with_dimensions, with_type,
-    written_cast,
+    Applied, Attempt, CHECK_CHANGE, CHECK_ROW, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH,
+    FIT_SCALE, Json, NAMED_CAST, PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items,
+    as_cast, cut_to, float_text, has_dimensions, holds_plain_numeric, is_internal, is_number,
+    is_plain_numeric, is_round_number, is_row, moved_range_keys, operator_of, padded_width,
+    plain_numeric, print, provisional_type, quote_name, read_bytea, type_as_written,
+    with_dimensions, with_type, written_cast,
 };
 pub use limits::check_length;
 pub use local_time::{

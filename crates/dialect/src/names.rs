@@ -3,11 +3,11 @@
 //! A plan's names must be unique, and a result's need not be. So a name that could clash carries
 //! its position in the select list, which is taken off again for the client.
 
-use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, Expr, Ident, SelectItem, SetExpr, TrimWhereField,
 };
+pub use pivotwell_runtime::type_names::type_name;
 
 const POSITION_MARK: char = '\u{2032}';
 
@@ -46,38 +46,6 @@ pub fn folded(ident: &Ident) -> String {
 /// The text that is read as exactly this name, wherever it stands.
 pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
-}
-
-/// What PostgreSQL calls a type, for a message.
-pub fn type_name(data_type: &DataType) -> String {
-    use crate::functions::{Json, UUID};
-    use DataType::*;
-    let name = match data_type {
-        Null => "unknown",
-        Boolean => "boolean",
-        Int8 | UInt8 | Int16 => "smallint",
-        UInt16 | Int32 => "integer",
-        UInt32 | Int64 => "bigint",
-        Float16 | Float32 => "real",
-        Float64 => "double precision",
-        Date32 | Date64 => "date",
-        Time32(_) | Time64(_) => "time",
-        Timestamp(_, None) => "timestamp",
-        Timestamp(..) => "timestamp with time zone",
-        Interval(_) | Duration(_) => "interval",
-        Dictionary(_, values) => return type_name(values),
-        List(item) | LargeList(item) => return type_name(item.data_type()) + "[]",
-        number if crate::functions::is_number(number) => "numeric",
-        _ if Json::of(data_type) == Some(Json::Text) => "json",
-        _ if Json::of(data_type) == Some(Json::Binary) => "jsonb",
-        _ if *data_type == UUID => "uuid",
-        Struct(_) => "record",
-        Map(..) => "map",
-        text if text.is_string() => "text",
-        bytes if bytes.is_binary() => "bytea",
-        other => return other.to_string(),
-    };
-    name.into()
 }
 
 /// What PostgreSQL calls an item of a select list. A wildcard has no one name.

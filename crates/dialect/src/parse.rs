@@ -4,6 +4,7 @@ mod as_of;
 mod constants;
 mod file_format;
 mod joins;
+mod lambdas;
 mod merge;
 mod precedence;
 mod steps;
@@ -63,7 +64,7 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let tokens = constants::join_constants(merge::desugar(tokens)?)?;
+    let tokens = lambdas::desugar(constants::join_constants(merge::desugar(tokens)?)?);
     let mut tokens = joins::bracket_nested(respell(upsert::desugar(tokens)?)?);
     crate::sampling::respell_seeds(&mut tokens);
     let keywords = Keywords::of(&tokens);

@@ -435,11 +435,23 @@ fn has_lateral(rows: &LogicalPlan) -> bool {
     any_node(rows, |it| matches!(it, LogicalPlan::Subquery(_)))
 }
 
-/// Moves the conditions on a derived table or a view one node nearer to the `LATERAL` item inside it.
+/// Whether its select list has a subquery. That may read the rows a second time, where no later filter reaches.
+#[recursive::recursive]
+fn selects_subquery(rows: &LogicalPlan) -> bool {
+    match rows {
+        LogicalPlan::Projection(_) if mentions(rows, is_subquery) => true,
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
+            selects_subquery(rows.inputs()[0])
+        }
+        _ => false,
+    }
+}
+
+/// Moves the conditions on a derived table or a view one node nearer to the `LATERAL` item or the subquery inside it.
 #[recursive::recursive]
 fn filter_derived_table(rows: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
     let sources = match &rows {
-        _ if conjuncts.is_empty() || !has_lateral(&rows) => vec![],
+        _ if conjuncts.is_empty() || !has_lateral(&rows) && !selects_subquery(&rows) => vec![],
         _ if hidden_view(&rows).or(computed_once(&rows)).is_some() => vec![],
         LogicalPlan::Filter(node) if !contains(&node.predicate, is_subquery) => {
             let all = split_conjunction_owned(node.predicate.clone()).into_iter().chain(conjuncts);

@@ -6,6 +6,7 @@ mod exprs;
 mod grouping_sets;
 mod hooks;
 mod json;
+mod lambdas;
 mod macros;
 mod once;
 mod pattern;
@@ -31,10 +32,11 @@ pub use self::exprs::{beyond_decimals, binary, call, typed_as};
 pub use self::hooks::Hooks;
 pub use self::hooks::precision_and_scale;
 pub use self::json::{ROW_OR_VALUE, builds_json};
+pub use self::lambdas::takes_lambda;
 pub use self::macros::{
     MOST_DIMENSIONS, inner_arrays, macro_names, quoted, yields_rows as is_row_function,
 };
-pub use self::once::{as_let, has_subquery, stand_in};
+pub use self::once::{as_applied, has_subquery, stand_in};
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};
 pub use self::with_names::{

@@ -64,8 +64,8 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    ARGUMENT, DIMENSIONS, FROM_ZERO, LET, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT,
-    TO_NUMERIC, TYPED, UNTYPED, failure,
+    ARGUMENT, Application, DIMENSIONS, FROM_ZERO, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW,
+    TEXT, TO_NUMERIC, TYPED, UNTYPED, failure,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -380,8 +380,8 @@ impl<'a> Typing<'a> {
     #[recursive::recursive]
     fn value(&mut self, expr: Expr, schema: &DFSchemaRef, is_shown: bool) -> Result<Expr> {
         let expr = match expr {
-            Expr::ScalarFunction(call) if call.func == *LET => {
-                return self.applied(call.args, schema, is_shown);
+            Expr::ScalarFunction(call) if let Some(how) = Application::of_written(&call.func) => {
+                return self.applied(how, call.args, schema, is_shown);
             }
             Expr::ScalarFunction(call) if call.func == *ARGUMENT => lets::argument(&call.args[1]),
             other => other,

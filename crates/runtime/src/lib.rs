@@ -20,6 +20,7 @@ pub mod pace;
 pub mod prefetch;
 pub mod simd;
 pub mod sketch;
+pub mod type_names;
 pub mod view_memo;
 pub mod views;
 pub mod words;

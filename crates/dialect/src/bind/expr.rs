@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::Field;
+use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::metadata::FieldMetadata;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{
@@ -24,12 +24,12 @@ use pivotwell_visit::{TreeNode, VisitMut};
 use super::draws::is_drawn;
 use super::scope::Entry;
 use super::{Binder, kinds, syntax_error};
-use crate::algebra::replace;
-use crate::functions::{ARGUMENT, JSON_OF, LET, failure};
-use crate::names::{folded, numbered};
+use crate::algebra::{contains, replace};
+use crate::functions::{ARGUMENT, Application, JSON_OF, failure, item_type};
+use crate::names::{folded, numbered, type_name};
 use crate::parse::take;
 use crate::session::is_aggregate;
-use crate::syntax::{ROW_OR_VALUE, as_let, as_written, has_subquery, stand_in};
+use crate::syntax::{ROW_OR_VALUE, as_applied, as_written, has_subquery, stand_in};
 use crate::typing::without_idle_casts;
 use crate::with::draws;
 
@@ -61,27 +61,60 @@ impl Binder<'_> {
         refuse(&bound, clause, &[Call::Aggregate, Call::Window, Call::Rows]).map(|()| bound)
     }
 
-    /// The `body` of a macro, which reads `value` several times as its argument of this `number`.
-    fn macro_body(&mut self, body: &ast::Expr, number: usize, value: &ast::Expr) -> Result<Expr> {
+    /// The `body` of a macro or a lambda, which reads `value` or its items as its argument of this `number`.
+    fn applied(
+        &mut self,
+        how: Application,
+        body: &ast::Expr,
+        number: usize,
+        value: &ast::Expr,
+    ) -> Result<Expr> {
         let (value, mut nodes) = (self.expr(value.clone())?, 0);
         value.apply(|_| {
             nodes += 1;
             Ok(TreeNodeRecursion::Continue)
         })?;
         // Only a copy can guard a subquery.
-        let is_copied = !is_drawn(&value) && (nodes <= LARGEST_COPY || has_subquery(body));
+        let is_copied = how == Application::Once
+            && !is_drawn(&value)
+            && (nodes <= LARGEST_COPY || has_subquery(body));
         let read = if is_copied {
             value.clone()
         } else {
             let (_, field) = value.to_field(&self.own_scope()?.schema)?;
             let marks = FieldMetadata::new_from_field(&field);
-            let like = Expr::Literal(ScalarValue::try_from(field.data_type())?, Some(marks));
+            if how.takes_items() && item_type(field.data_type()).is_none() {
+                let message =
+                    format!("a lambda needs an array, not {}", type_name(field.data_type()));
+                return Err(failure(SqlState::DATATYPE_MISMATCH, message));
+            }
+            let null = ScalarValue::try_from(how.parameter_type(field.data_type()))?;
+            let like = Expr::Literal(null, Some(marks));
             ARGUMENT.call(vec![like, lit(number as u64)])
         };
-        self.arguments.push((number, read));
+        self.arguments.push((number, read.clone()));
         let body = self.expr(body.clone());
         self.arguments.pop();
-        Ok(if is_copied { body? } else { LET.call(vec![body?, lit(number as u64), value]) })
+        let body = body?;
+        if how != Application::Once {
+            refuse(&body, "a lambda or try", &[Call::Rows])?;
+            let groups_items = |part: &Expr| {
+                matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_))
+                    && contains(part, |it| *it == read)
+            };
+            if contains(&body, groups_items) {
+                let message = "an aggregate or a window function cannot read a lambda's parameter";
+                return Err(failure(SqlState::GROUPING_ERROR, message));
+            }
+        }
+        if how == Application::KeptItems
+            && let own = body.get_type(&self.own_scope()?.schema)?
+            && !matches!(own, DataType::Boolean | DataType::Null)
+        {
+            let message = format!("the lambda of filter must be boolean, not {}", type_name(&own));
+            return Err(failure(SqlState::DATATYPE_MISMATCH, message));
+        }
+        Ok(if is_copied { body } else { how.written().call(vec![body, lit(number as u64), value]) })
     }
 
     /// An aggregate belongs to the innermost query whose columns it reads. If that is an enclosing
@@ -316,8 +349,8 @@ impl Parts<'_, '_> {
                 }
                 _ => return Ok(Sql::AllOp { left, compare_op, right }),
             },
-            ref call if let Some((body, number, value)) = as_let(call) => {
-                let value = binder.macro_body(body, number, value)?;
+            ref call if let Some((how, body, number, value)) = as_applied(call) => {
+                let value = binder.applied(how, body, number, value)?;
                 return self.column(value);
             }
             ref call if let Some(number) = stand_in(call) => {

@@ -1,16 +1,21 @@
 //! `FROM`: tables, derived tables, `unnest`, and the joins between them.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::FieldRef;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{
-    Column, ExprSchema, JoinType, Result, ScalarValue, Spans, TableReference, not_impl_err,
+    Column, DFSchema, ExprSchema, JoinType, Result, ScalarValue, Spans, TableReference,
+    not_impl_err,
 };
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, cast, lit, when};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Subquery, cast, lit, when,
+};
 use datafusion::sql::sqlparser::ast::{
     self, Ident, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
 };
 use pivotwell_protocol::{Error, SqlState};
+use pivotwell_visit::visit_expressions_mut;
 
 use super::catalog::{with_table_oid, with_vectors_marked};
 use super::keys::{Dependency, TableKeys};
@@ -25,7 +30,7 @@ use crate::functions::{
 };
 use crate::names::{folded, numbered, type_name, unnumbered};
 use crate::sql_type::{BaseType, SqlType};
-use crate::syntax::{call, list_name, typed_series};
+use crate::syntax::{call, has_subquery, list_name, typed_series};
 use crate::typing::{common_type, declared_type};
 use crate::views::check_granted;
 
@@ -342,22 +347,52 @@ impl Binder<'_> {
         Ok(table)
     }
 
-    /// The items of some lists, side by side. If they `are_numbered`, the last list reads the others.
+    /// The items of some lists, side by side. A map gives its keys and its values. If they
+    /// `are_numbered`, the last list reads the others.
     fn lists(&mut self, mut lists: Vec<ast::Expr>, are_numbered: bool) -> Result<LogicalPlan> {
         let mut row = Relation::of(one_row());
-        if let (true, Some((_, others))) = (are_numbered, lists.split_last_mut()) {
-            let items = others.iter_mut().enumerate().map(|(at, list)| {
+        let mut numbers = lists.pop_if(|_| are_numbered);
+        let maps: Vec<_> = lists.iter().map(|it| self.is_map(it)).collect();
+        if are_numbered || maps.contains(&true) {
+            let items = lists.iter_mut().enumerate().map(|(at, list)| {
                 let expr = std::mem::replace(list, ast::Expr::Identifier(list_name(at)));
                 ast::SelectItem::ExprWithAlias { expr, alias: list_name(at) }
             });
             let clauses = Clauses { items: items.collect(), ..Clauses::all() };
             row = Relation::of(self.select_from(row, clauses)?);
         }
-        let rows = |list| ast::SelectItem::UnnamedExpr(call("unnest", vec![list]));
-        self.select_from(
-            row,
-            Clauses { items: lists.into_iter().map(rows).collect(), ..Clauses::all() },
-        )
+        let mut items = vec![];
+        let rows = |list| call("unnest", vec![list]);
+        for (list, is_map) in lists.into_iter().zip(maps) {
+            if !is_map {
+                items.push(ast::SelectItem::UnnamedExpr(rows(list)));
+                continue;
+            }
+            let parts = [("key", "map_keys"), ("value", "map_values")];
+            items.extend(parts.map(|(name, part)| ast::SelectItem::ExprWithAlias {
+                expr: rows(call(part, vec![list.clone()])),
+                alias: name.into(),
+            }));
+            let _ = visit_expressions_mut(&mut numbers, |part| {
+                if *part == list {
+                    *part = call("map_keys", vec![list.clone()]);
+                }
+                ControlFlow::<()>::Continue(())
+            });
+        }
+        items.extend(numbers.map(|it| ast::SelectItem::UnnamedExpr(rows(it))));
+        self.select_from(row, Clauses { items, ..Clauses::all() })
+    }
+
+    /// A subquery is not bound for this, since nested ones would be bound exponentially often.
+    fn is_map(&mut self, value: &ast::Expr) -> bool {
+        if has_subquery(value) {
+            return false;
+        }
+        let since = self.references.len();
+        let bound = self.within(Scope::default(), |binder| binder.expr(value.clone()));
+        self.references.truncate(since);
+        matches!(bound.and_then(|it| it.get_type(&DFSchema::empty())), Ok(DataType::Map(..)))
     }
 
     /// A table of the catalog, a `WITH` query or a table function, without its alias.

@@ -13,6 +13,7 @@ use datafusion::functions_nested::expr_fn::cardinality;
 use datafusion::logical_expr::{
     Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
 };
+use itertools::Itertools;
 use pivotwell_protocol::Error;
 use pivotwell_visit::TreeNode;
 
@@ -20,8 +21,8 @@ use super::kinds::name_of;
 use crate::algebra::{named, project};
 use crate::error::raise;
 use crate::functions::{
-    CONCATENATION, EACH_MINUS_ONE, FROM_ZERO, FromZero, ITEM, JOIN, NAMED_CAST, SLICE, SUBSCRIPTS,
-    TEXT, UNTYPED, item_type,
+    CONCATENATION, EACH_MINUS_ONE, FROM_ZERO, FromZero, ITEM, JOIN, NAMED_CAST, SLICE,
+    STARTS_AS_VECTOR, SUBSCRIPTS, TEXT, UNTYPED, item_type,
 };
 
 /// Prints the vectors among the columns of `query`, at the positions that are `wanted` as text.
@@ -36,6 +37,12 @@ pub fn print_vectors(query: LogicalPlan, wanted: impl Fn(usize) -> bool) -> Resu
         false => column.into(),
     });
     project(query, items.collect())
+}
+
+/// The positions of the vectors among the columns of `query`.
+pub fn vector_columns(query: &LogicalPlan) -> Vec<usize> {
+    let fields = query.schema().fields().iter();
+    fields.positions(|it| FromZero::of(it) == Some(FromZero::Vector)).collect()
 }
 
 /// Gives each column of a union's two `sides` the mark that suits the lists of both.
@@ -83,7 +90,7 @@ fn is_empty(side: &LogicalPlan, at: usize) -> bool {
     }
 }
 
-/// A union is bound with the types of its `left` side, and a bare NULL there could bear no mark.
+/// A union is bound with the types of its `left` side, and a bare NULL or a quoted array there could bear no mark.
 fn with_nulls_as_lists(left: LogicalPlan, right: &DFSchema) -> Result<LogicalPlan> {
     let own = left.schema().clone();
     let item = |(at, column): (usize, Column)| match FromZero::of(right.field(at)) {
@@ -91,10 +98,35 @@ fn with_nulls_as_lists(left: LogicalPlan, right: &DFSchema) -> Result<LogicalPla
             let list = cast(column.clone().into(), right.field(at).data_type().clone());
             named(mark.mark(list), &column)
         }
+        Some(_) if own.field(at).data_type().is_null() || own.field(at).data_type().is_string() => {
+            let list = list_type(&left, at).unwrap_or_else(|| right.field(at).data_type().clone());
+            named(cast(column.clone().into(), list), &column)
+        }
         _ => column.into(),
     };
     let items: Vec<Expr> = own.columns().into_iter().enumerate().map(item).collect();
     if items.iter().all(|it| it.try_as_col().is_some()) { Ok(left) } else { project(left, items) }
+}
+
+/// The type of a column in the first branch of a union's `side` in which it is a list.
+#[recursive::recursive]
+fn list_type(side: &LogicalPlan, at: usize) -> Option<DataType> {
+    match side {
+        _ if let own = side.schema().fields().get(at)?.data_type()
+            && item_type(own).is_some() =>
+        {
+            Some(own.clone())
+        }
+        LogicalPlan::Projection(select) => {
+            let item = select.expr[at].clone().unalias();
+            let place = select.input.schema().maybe_index_of_column(item.try_as_col()?)?;
+            list_type(&select.input, place)
+        }
+        LogicalPlan::Union(_) | LogicalPlan::Distinct(_) | LogicalPlan::SubqueryAlias(_) => {
+            side.inputs().into_iter().find_map(|it| list_type(it, at))
+        }
+        _ => None,
+    }
 }
 
 /// Gives each column of `VALUES` the mark that suits the lists of all its rows.
@@ -187,7 +219,11 @@ pub(super) fn apply(mut expr: Expr, row: &DFSchema) -> Result<Expr> {
                 || ["array_append", "array_concat", "array_prepend", "replace_items"]
                     .contains(&call.name()) =>
         {
-            mark_of_joined(&call.args, row).and_then(as_array)
+            let mark = mark_of_joined(&call.args, row).and_then(as_array);
+            if let Some(vector) = vector_before_array(&call.args, row) {
+                expr = STARTS_AS_VECTOR.call(vec![expr, vector]);
+            }
+            mark
         }
         Expr::Cast(_) | Expr::TryCast(_) => as_array(mark),
         Expr::Case(case) => {
@@ -226,6 +262,13 @@ fn mark_of_joined(operands: &[Expr], row: &DFSchema) -> Option<FromZero> {
         let is_open = !is_written_out(first) && lists.any(|it| mark_of(it, row).is_some());
         is_open.then_some(FromZero::Sometimes)
     })
+}
+
+/// The first list among these `operands`, if it counts from 0 and another operand does not.
+fn vector_before_array(operands: &[Expr], row: &DFSchema) -> Option<Expr> {
+    let first = operands.iter().find(|it| may_have_items(it, row))?;
+    let is_mixed = operands.iter().any(|it| mark_of(it, row).is_none());
+    mark_of(first, row).filter(|it| is_mixed && *it != FromZero::Sometimes).map(|_| first.clone())
 }
 
 /// Whether `value` is a list, other than a constant one that is NULL or empty.

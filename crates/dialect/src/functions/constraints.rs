@@ -16,8 +16,8 @@ use super::{
 };
 use crate::error::raise;
 
-pub const ALL: [&Function; 5] =
-    [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_CHANGE, &CHECK_UNIQUE];
+pub const ALL: [&Function; 6] =
+    [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_CHANGE, &CHECK_ROW, &CHECK_UNIQUE];
 
 /// `__fit_length(text, characters)` is the text. Only spaces may be cut off to make it fit.
 pub static FIT_LENGTH: Function = LazyLock::new(|| {
@@ -99,6 +99,22 @@ pub static CHECK_CHANGE: Function = LazyLock::new(|| {
             Some(row) => {
                 let message = args[1].as_string_view().value(row);
                 Err(failure(SqlState::CARDINALITY_VIOLATION, message.to_owned()))
+            }
+            None => Ok(Arc::new(BooleanArray::from(vec![true; args[0].len()]))),
+        },
+    );
+    Definition { is_strict: false, ..definition }.build()
+});
+
+/// `__check_row(holds, message)` is true, or fails with 23514 for a row in which a `CHECK` is false.
+pub static CHECK_ROW: Function = LazyLock::new(|| {
+    let definition = Definition::new(
+        "__check_row",
+        |_| Some(vec![DataType::Boolean, TEXT]),
+        |_| Ok(DataType::Boolean),
+        |args, _| match args[0].as_boolean().iter().position(|it| it == Some(false)) {
+            Some(row) => {
+                Err(failure(SqlState::CHECK_VIOLATION, args[1].as_string_view().value(row)))
             }
             None => Ok(Arc::new(BooleanArray::from(vec![true; args[0].len()]))),
         },

@@ -48,7 +48,9 @@ pub fn without_spaces(texts: &ArrayRef) -> Result<ArrayRef> {
 }
 
 fn texts_and_width(types: &[DataType]) -> Option<Vec<DataType>> {
-    types.first().and_then(|_| Some(vec![same_texts(types).ok()?, INTEGER]))
+    let first =
+        if *types.first()? == super::UUID { super::UUID } else { same_texts(types).ok()? };
+    Some(vec![first, INTEGER])
 }
 
 fn same_texts(types: &[DataType]) -> Result<DataType> {
@@ -59,7 +61,11 @@ fn same_texts(types: &[DataType]) -> Result<DataType> {
 /// The width is a constant.
 fn each_text(args: &[ArrayRef], change: fn(&str, i64) -> Cow<'_, str>) -> Result<ArrayRef> {
     let width = args[1].as_primitive::<Int64Type>().values().first().copied().unwrap_or_default();
-    map_texts(&args[0], &|text| change(text, width))
+    let texts = match *args[0].data_type() == super::UUID {
+        true => cast(&super::print(&args[0])?, &TEXT)?,
+        false => args[0].clone(),
+    };
+    map_texts(&texts, &|text| change(text, width))
 }
 
 fn map_texts(values: &ArrayRef, change: &dyn Fn(&str) -> Cow<'_, str>) -> Result<ArrayRef> {

@@ -2,16 +2,18 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray, ListArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use datafusion::arrow::datatypes::{DataType, Field, Int32Type};
 use datafusion::logical_expr::{Expr, lit};
+use pivotwell_protocol::Error;
 
-use super::{Function, as_given, define, item_type};
+use super::{Definition, Function, as_given, define, item_type};
+use crate::error::raise;
 
 /// In a field's metadata.
 const KEY: &str = "pivotwell.from_zero";
 
-pub const ALL: [&Function; 3] = [&FROM_ZERO, &SUBSCRIPTS, &EACH_MINUS_ONE];
+pub const ALL: [&Function; 4] = [&FROM_ZERO, &SUBSCRIPTS, &EACH_MINUS_ONE, &STARTS_AS_VECTOR];
 
 /// A list whose first subscript is 0.
 #[derive(Clone, Copy, PartialEq)]
@@ -83,4 +85,22 @@ pub static EACH_MINUS_ONE: Function = LazyLock::new(|| {
         Ok(Arc::new(ListArray::try_new(item, offsets, Arc::new(items), nulls)?) as ArrayRef)
     };
     define("__each_minus_one", accepts, |types| Ok(types[0].clone()), kernel)
+});
+
+/// `__starts_as_vector(joined, vector)` is `joined`, a list that is marked as counting from 0 as `vector` does.
+/// It fails in a row where that is untrue, since the vector has no items and the list has.
+pub static STARTS_AS_VECTOR: Function = LazyLock::new(|| {
+    let kernel = |args: &[ArrayRef], _: &DataType| {
+        let has_items = |list: &ArrayRef, row| {
+            list.as_list_opt::<i32>().is_some_and(|it| it.is_valid(row) && it.value_length(row) > 0)
+        };
+        if (0..args[0].len()).any(|row| has_items(&args[0], row) && !has_items(&args[1], row)) {
+            let error = Error::unsupported("adding items to a vector that is NULL or empty");
+            return Err(raise(error.with_hint("Make it a plain array first, with vector[:].")));
+        }
+        Ok(args[0].clone())
+    };
+    let definition =
+        Definition::new("__starts_as_vector", as_given, |types| Ok(types[0].clone()), kernel);
+    Definition { is_strict: false, ..definition }.build()
 });

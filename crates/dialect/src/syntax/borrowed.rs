@@ -50,6 +50,9 @@ pub const MACROS: &[(&str, usize, &str)] = &[
     ("nullifzero", 1, "nullif($1, 0)"),
     ("nvl2", 3, "CASE WHEN $1 IS NOT NULL THEN $2 ELSE $3 END"),
     ("parse_json", 1, "CAST($1 AS jsonb)"),
+    ("sequence", 2, "transform(generate_series(0, abs($2 - $1)), '__step', \
+        $1 + CAST(__step AS int) * CASE WHEN $1 <= $2 THEN 1 ELSE -1 END)"),
+    ("sequence", 3, "__not_empty(generate_series($1, $2, $3))"),
     ("split", 2, "CASE WHEN $2 IS NULL THEN NULL WHEN $1 = '' THEN ARRAY[''] \
         ELSE string_to_array($1, $2) END"),
     ("square", 1, "power($1, 2)"),
@@ -91,7 +94,7 @@ const FIELDS: &[(&str, &str)] = &[
 const OF_UNITS: [&str; 6] =
     ["date_add", "date_diff", "dateadd", "datediff", "timestampadd", "timestampdiff"];
 
-pub const AGGREGATES: [&str; 19] = [
+pub const AGGREGATES: [&str; 20] = [
     "approx_count_distinct",
     "approx_percentile",
     "approx_quantile",
@@ -107,6 +110,7 @@ pub const AGGREGATES: [&str; 19] = [
     "last",
     "list",
     "listagg",
+    "map_agg",
     "max_by",
     "min_by",
     "quantile_disc",
@@ -133,6 +137,13 @@ pub fn expand(name: &str, function: &mut Function) -> Result<Option<Expr>> {
             let args: Vec<_> = [value].into_iter().chain(rest).map(|it| take(it)).collect();
             each_once(&args, |args| decode(&args[0], &args[1..]))?
         }
+        // Each is counted from the start, so that the last day of a month does not drift.
+        ("sequence", [start, stop, step @ Expr::Interval(_)]) => fill(
+            "filter(transform(generate_series(0, cardinality(__not_empty(generate_series(\
+                CAST($1 AS timestamp), CAST($2 AS timestamp), $3)))), '__step', \
+                time_shift($1, __step * $3)), '__time', __time BETWEEN least($1, $2) AND greatest($1, $2))",
+            &[take(start), take(stop), take(step)],
+        )?,
         ("regexp_extract", _) => {
             let hint = "Without a match it is NULL in Trino, and '' in DuckDB. Use regexp_substr(text, \
                 pattern), or (regexp_match(text, pattern))[group], which give NULL.";
@@ -220,6 +231,10 @@ fn aggregate(name: &str, written: &Function, args: &[Expr]) -> Result<Option<Exp
         ("count_if" | "countif", [_]) => {
             redefine(&mut own, "count", &[fill("CASE WHEN $1 THEN true END", args)?])
         }
+        ("map_agg", [_, _]) => {
+            redefine(&mut own, "array_agg", &[call("struct", args.to_vec())]);
+            return Ok(Some(call("__map_of_pairs", vec![Expr::Function(own)])));
+        }
         ("list", [_]) => in_order(&mut own, "array_agg", args),
         ("array_agg", [_]) if is_within_group => in_order(&mut own, "array_agg", args),
         ("listagg", [_]) if !is_within_group => {
@@ -229,8 +244,19 @@ fn aggregate(name: &str, written: &Function, args: &[Expr]) -> Result<Option<Exp
             let usual = fill(if name == "listagg" { "''" } else { "','" }, &[])?;
             let separator = separator.first().cloned().unwrap_or(usual);
             in_order(&mut own, "array_agg", &args[..1]);
+            if is_volatile(&args[0]) {
+                let known = call("array_compact", vec![Expr::Function(own)]);
+                let joined = "CASE WHEN cardinality($1) > 0 THEN array_to_string($1, $2) END";
+                return fill(joined, &[known, separator]).map(Some);
+            }
             only_where_known(&mut own, &args[0])?;
             return Ok(Some(call("array_to_string", vec![Expr::Function(own), separator])));
+        }
+        ("max_by" | "min_by" | "arg_max" | "arg_min", [value, key])
+            if args.iter().chain(own.filter.as_deref()).any(is_volatile)
+                && order_of(&own).is_none() =>
+        {
+            return extreme_pair(name, own, value, key).map(Some);
         }
         ("max_by" | "min_by" | "arg_max" | "arg_min", [value, key]) => {
             extreme_by(name, &mut own, value, key)?
@@ -290,6 +316,15 @@ fn extreme_by(name: &str, own: &mut Function, value: &Expr, key: &Expr) -> Resul
         }
     }
     Ok(())
+}
+
+/// The same as [`extreme_by`], but slower. It computes the `value`, the `key` and the filter once for each row.
+fn extreme_pair(name: &str, mut own: Function, value: &Expr, key: &Expr) -> Result<Expr> {
+    let has_value = if name.starts_with("arg_") { "AND ($2 IS DISTINCT FROM NULL)" } else { "" };
+    let pair = format!("CASE WHEN ($1 IS DISTINCT FROM NULL) {has_value} THEN struct($1, $2) END");
+    let pair = fill(&pair, &[key.clone(), value.clone()])?;
+    redefine(&mut own, if name.contains("min") { "min" } else { "max" }, &[pair]);
+    fill("($1).c1", &[Expr::Function(own)])
 }
 
 fn sort_key(key: &Expr, ascends: bool) -> OrderByExpr {

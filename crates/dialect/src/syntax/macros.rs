@@ -16,7 +16,7 @@ use pivotwell_visit::{VisitMut, visit_expressions_mut};
 
 use super::exprs::{binary, call, cast, count_known, drawn_group, interpolated, unnamed};
 use super::once::each_once;
-use super::{borrowed, json};
+use super::{borrowed, json, lambdas};
 use crate::functions::read_items;
 use crate::names::folded;
 use crate::parse::take;
@@ -60,6 +60,7 @@ const MACROS: &[(&str, usize, &str)] = &[
 /// The functions that are known only here.
 pub fn macro_names() -> impl Iterator<Item = &'static str> {
     let others = borrowed::other_names().chain(borrowed::AGGREGATES).chain(json::BUILDERS);
+    let others = others.chain(lambdas::names());
     MACROS.iter().chain(borrowed::MACROS).map(|(name, ..)| *name).chain(others).chain([
         "json_each",
         "json_each_text",
@@ -130,7 +131,8 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
 /// Whether what a call stands for is itself a call of a macro. The walk goes on only into its arguments.
 fn is_expanded_again(expanded: &Expr) -> bool {
     matches!(expanded, Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
-        if body(&name.to_string(), list.args.len()).is_some())
+        if body(&name.to_string(), list.args.len()).is_some()
+            || lambdas::takes_lambda(&name.to_string()))
 }
 
 /// `LIKE ANY` or `LIKE ALL` of a list that is written out, as one test for each pattern.
@@ -253,8 +255,9 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
     let is_positional = |it: &mut FunctionArg| unnamed(it).is_some();
     if let FunctionArguments::List(list) = &mut function.args
         && list.args.iter_mut().all(is_positional)
-        && let Some(expanded) =
-            json::expand(&written, function)?.or(borrowed::expand(&written, function)?)
+        && let Some(expanded) = json::expand(&written, function)?
+            .or(borrowed::expand(&written, function)?)
+            .or(lambdas::expand(&written, function)?)
     {
         return Ok(Some(expanded));
     }

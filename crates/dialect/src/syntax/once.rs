@@ -14,14 +14,13 @@ use pivotwell_protocol::Result;
 use pivotwell_visit::{visit_expressions, visit_expressions_mut};
 
 use super::exprs::call;
-use crate::functions::{ARGUMENT, LET};
+use crate::functions::{ARGUMENT, Application, LET};
 
 /// What `expand` makes of the `args`. It is shown stand-ins for those that it must not copy, and
 /// takes no expression from elsewhere, whose stand-ins could have the same numbers.
 pub fn each_once(args: &[Expr], expand: impl FnOnce(&[Expr]) -> Result<Expr>) -> Result<Expr> {
     // The arguments may hold the stand-ins of an enclosing expansion.
-    let first = args.iter().flat_map(stand_ins).max().map_or(0, |last| last + 1);
-    let number = |it: usize| Expr::value(Value::Number(it.to_string(), false));
+    let first = free_number(args);
     let shown = args.iter().zip(first..).map(|(arg, own)| match can_copy(arg) {
         true => arg.clone(),
         false => call(ARGUMENT.name(), vec![number(own)]),
@@ -41,10 +40,19 @@ pub fn each_once(args: &[Expr], expand: impl FnOnce(&[Expr]) -> Result<Expr>) ->
         .fold(body, |body, at| call(LET.name(), vec![body, number(first + at), args[at].clone()])))
 }
 
-/// For the constants that a table function takes, which no binder sees.
+/// One that no stand-in in these expressions has.
+pub fn free_number(exprs: &[Expr]) -> usize {
+    exprs.iter().flat_map(stand_ins).max().map_or(0, |last| last + 1)
+}
+
+pub fn number(it: usize) -> Expr {
+    Expr::value(Value::Number(it.to_string(), false))
+}
+
+/// For the constants that a table function takes, which no binder sees. None of them is volatile.
 pub fn copy_arguments(expr: &mut Expr) {
     let _ = visit_expressions_mut(expr, |part| {
-        if let Some((body, number, value)) = as_let(part) {
+        if let Some((Application::Once, body, number, value)) = as_applied(part) {
             let mut body = body.clone();
             let _ = visit_expressions_mut(&mut body, |read| {
                 if stand_in(read) == Some(number) {
@@ -99,10 +107,12 @@ pub fn stand_in(expr: &Expr) -> Option<usize> {
     number.to_string().parse().ok()
 }
 
-/// The parts of `__let(body, n, value)`.
-pub fn as_let(expr: &Expr) -> Option<(&Expr, usize, &Expr)> {
-    let [body, number, value] = arguments_of(expr, LET.name())?;
-    Some((body, number.to_string().parse().ok()?, value))
+/// The parts of `__let(body, n, value)`, or of one of its kin.
+pub fn as_applied(expr: &Expr) -> Option<(Application, &Expr, usize, &Expr)> {
+    Application::ALL.into_iter().find_map(|how| {
+        let [body, number, value] = arguments_of(expr, how.written().name())?;
+        Some((how, body, number.to_string().parse().ok()?, value))
+    })
 }
 
 fn arguments_of<'e, const N: usize>(expr: &'e Expr, name: &str) -> Option<[&'e Expr; N]> {

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::Error;
 use pivotwell_visit::{Visit, visit_expressions, visit_relations};
 
-use super::exprs::{call, reads_column, unnamed};
+use super::exprs::{call, is_volatile, reads_column, unnamed};
 use super::macros::quoted;
 use crate::algebra::{named, one_row, project};
 use crate::functions::{ITEMS, Number, is_fraction, plain_numeric, steps_of_series, written_cast};
@@ -134,7 +134,7 @@ fn is_computed(bound: &Expr) -> bool {
         Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
-    search.is_break() || reads_column(bound)
+    search.is_break() || reads_column(bound) || is_volatile(bound)
 }
 
 fn called(name: String) -> TableAlias {

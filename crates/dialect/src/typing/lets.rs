@@ -1,4 +1,4 @@
-//! A macro whose argument may not be copied becomes an [`Applied`] call.
+//! A macro whose argument may not be copied, a lambda and a `try` each become an [`Applied`] call.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, ident};
 
 use super::{Typing, text_types};
 use crate::algebra::replace;
-use crate::functions::Applied;
+use crate::functions::{Application, Applied};
 use crate::local_time::read_instants_in;
 use crate::session::scalar_function;
 use crate::subquery::{is_outer, is_subquery};
@@ -26,6 +26,7 @@ impl Typing<'_> {
     /// Takes the arguments of `__let(body, number, value)`.
     pub(super) fn applied(
         &mut self,
+        how: Application,
         args: Vec<Expr>,
         schema: &DFSchemaRef,
         is_shown: bool,
@@ -35,12 +36,16 @@ impl Typing<'_> {
         };
         let (name, value) = (argument_name(&number), self.value(value, schema, is_shown)?);
         let field = Field::clone(&value.to_field(schema)?.1).with_name(&name).with_nullable(true);
+        let field = field.clone().with_data_type(how.parameter_type(field.data_type()).clone());
         let others = schema.iter().filter(|(_, it)| *it.name() != name);
         let fields = others.map(|(table, it)| (table.cloned(), it.clone()));
         let fields = fields.chain([(None, Arc::new(field))]).collect();
         let inner = Arc::new(DFSchema::new_with_metadata(fields, Default::default())?);
         let body = self.value(body, &inner, is_shown)?;
-        let own = text_types::type_of(&body, &inner)?;
+        let own = match how {
+            Application::KeptItems => text_types::type_of(&value, schema)?,
+            _ => text_types::type_of(&body, &inner)?,
+        };
 
         let mut args = vec![argument(&number)];
         let body = replace(read_instants_in(body)?, |part| {
@@ -53,12 +58,13 @@ impl Typing<'_> {
             })
         })?;
         args[0] = value;
-        let types = args.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        let mut types = args.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        types[0] = how.parameter_type(&types[0]).clone();
         let body = match self.parameters {
             None => self.simplifier.expr(body, &Arc::new(Applied::parameters(&types)?))?,
             Some(_) => body,
         };
-        text_types::marked(Applied::call(body, args), own, self.keeps_text_types, schema)
+        text_types::marked(Applied::call(how, body, args), own, self.keeps_text_types, schema)
     }
 }
 

@@ -210,7 +210,10 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
                 Reader::Limit if series.is_one_slice => moved == Moved::Joined,
                 // The planner ends such a sort as soon as the first slices have enough rows.
                 Reader::Limit => moved == Moved::Filtered || !series.is_long,
-                Reader::Client => !series.is_long && moved == Moved::Joined,
+                // Nobody reads all of a longer one, so its first rows must not wait for its last.
+                Reader::Client => {
+                    (!series.is_long || series.fits_integer) && moved == Moved::Joined
+                }
             };
         }
         _ => return moved == Moved::Joined,
@@ -628,7 +631,7 @@ struct Series {
     fits_integer: bool,
     /// It is too short to be cut.
     is_one_slice: bool,
-    /// To sort all of it would keep a client or a limit waiting too long.
+    /// To sort all of it would keep a limit waiting too long.
     is_long: bool,
 }
 

@@ -19,6 +19,7 @@ use super::{
 };
 use crate::scan::{Cast, Rules};
 use pivotwell_runtime::batch::{batch_of, is_json};
+use pivotwell_runtime::type_names::type_name;
 
 const SHOWN_CHARS: usize = 60;
 /// As many as PostgreSQL's protocol can count.
@@ -113,7 +114,8 @@ impl Decoder {
         if self.csv.header && record.line == 1 {
             let header = names_in(record, &self.csv, file)?;
             if self.csv.header_must_match {
-                check_header(&header, &self.output, file)?;
+                let checked = check_header(&header, &self.output, file);
+                checked.map_err(|error| self.with_delimiter_hint(error, record, header.len()))?;
             }
             return self.begin(&header, file);
         }
@@ -155,12 +157,10 @@ impl Decoder {
             |what: &str| bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, what);
         let miscount = || refusal(&format!("expected {wanted} fields, found {fields}"));
         if fields != wanted
-            && let Some((other, count)) = OtherDelimiters::of(record.text, &self.csv).best()
-            && count == wanted
+            && let error = self.with_delimiter_hint(miscount(), record, fields)
+            && error.hint.is_some()
         {
-            return Err(
-                miscount().with_hint(format!("Its fields fit the option DELIMITER {other}."))
-            );
+            return Err(error);
         }
         if has_stray_quote && self.csv.is_text_format {
             return Err(refusal("\\. may stand only alone, on the last line"));
@@ -175,6 +175,16 @@ impl Decoder {
             (false, _) => Err(miscount()),
             (_, false) => Err(unreadable(record, &self.csv, file)),
             _ => Ok(()),
+        }
+    }
+
+    /// For a `record` of so many `fields`, if another delimiter would give it the number that is wanted.
+    fn with_delimiter_hint(&self, error: Error, record: &Record, fields: usize) -> Error {
+        match OtherDelimiters::of(record.text, &self.csv).best() {
+            Some((other, count)) if count == self.places.len() && count != fields => {
+                error.with_hint(format!("Its fields fit the option DELIMITER {other}."))
+            }
+            _ => error,
         }
     }
 
@@ -472,8 +482,12 @@ fn has_dates(data_type: &DataType) -> bool {
 fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {
     let shown: String = text.chars().take(SHOWN_CHARS).collect();
     let what = format!("\"{shown}\" is not a value for column \"{}\"", column.name());
+    let digits = match column.data_type() {
+        DataType::Decimal128(precision, scale) => format!("({precision}, {scale})"),
+        _ => String::new(),
+    };
     let error = bad_line(SqlState::INVALID_TEXT_REPRESENTATION, file, line, &what)
-        .with_detail(format!("Its type is {}.", column.data_type()));
+        .with_detail(format!("Its type is {}{digits}.", type_name(column.data_type())));
     match line {
         _ if text.is_empty() => error.with_hint(format!(
             "If a quoted empty field means NULL, add the option FORCE_NULL (\"{}\").",

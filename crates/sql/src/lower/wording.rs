@@ -83,9 +83,9 @@ fn without_internals(node: &Expr) -> Option<Expr> {
             false => Some(cast(value.clone(), to)),
         };
     }
-    if let Some((body, args)) = Applied::of(node) {
+    if let Some((how, body, args)) = Applied::of(node) {
         let body = Column::new_unqualified(as_written(body, &|_| None).ok()?);
-        return Some(Applied::opened(Applied::call(body.into(), args.to_vec())));
+        return Some(Applied::opened(Applied::call(how, body.into(), args.to_vec())));
     }
     let is_error = |expr| matches!(Attempt::of(expr), Some((Attempt::Error, _)));
     let call = match node {

@@ -112,6 +112,7 @@ pub const OVERLOADS: &[Overload] = &[
     of("time_to_char", &[Span, Text], Text, to_char),
     of("time_strftime", &[Clock, Text], Text, percent::strftime),
     of("strptime", &[Text, Text], Clock, percent::strptime),
+    of("date_parse", &[Text, Text], Clock, percent::date_parse),
     of("time_to_date", &[Text, Text], Date, by_template),
     of("time_to_timestamp", &[Text, Text], Instant, by_template),
     of("time_to_timestamp", &[Float], Instant, from_epoch),

@@ -123,9 +123,60 @@ fn print(piece: &Piece, at: NaiveDateTime, text: &mut String) {
 
 pub fn strptime(call: &Call) -> Result<ArrayRef> {
     let formats = call.option(1, |it| pieces(it, "strptime", "aAdbhBmyYHIpMSfgj"))?;
+    read_all(call, |row, text| Fields::read(text, formats.at(row))?.clock())
+}
+
+/// Trino's, with MySQL's fields. It keeps milliseconds, and begins in 1970.
+pub fn date_parse(call: &Call) -> Result<ArrayRef> {
+    let formats = call.option(1, mysql_pieces)?;
+    read_all(call, |row, text| {
+        let has = |wanted| {
+            formats
+                .at(row)
+                .iter()
+                .any(|it| matches!(it, Piece::Field { letter, .. } if *letter == wanted))
+        };
+        let mut fields = Fields::read(text, formats.at(row))?;
+        fields.year =
+            Some(fields.year.map_or(1970, |it| it + 100 * u32::from(it == 1969 && has('y'))));
+        fields.is_afternoon = has('I').then(|| fields.is_afternoon.unwrap_or(0));
+        fields.micros = fields.micros.map(|it| it / 1000 * 1000);
+        fields.clock()
+    })
+}
+
+/// A format of MySQL's, in DuckDB's fields.
+fn mysql_pieces(format: &str) -> Checked<Vec<Piece>> {
+    let (mut respelled, mut rest) = (String::new(), format.chars());
+    while let Some(first) = rest.next() {
+        respelled.push(first);
+        if first == '%' {
+            match rest.next() {
+                Some('c') => respelled.push('m'),
+                Some('e') => respelled.push('d'),
+                Some('h' | 'l') => respelled.push('I'),
+                Some('i') => respelled.push('M'),
+                Some('k') => respelled.push('H'),
+                Some('M') => respelled.push('B'),
+                Some('r') => respelled.push_str("I:%M:%S %p"),
+                Some('s') => respelled.push('S'),
+                Some(same) if "bdfHIjmpSTYy%".contains(same) => respelled.push(same),
+                other => {
+                    let field = String::from_iter(other);
+                    return Err(Error::unsupported(format!(
+                        "%{field} in the format of date_parse"
+                    )));
+                }
+            }
+        }
+    }
+    pieces(&respelled, "date_parse", "bBdfHIjmMpSYy")
+}
+
+fn read_all(call: &Call, read: impl Fn(usize, &str) -> Option<NaiveDateTime>) -> Result<ArrayRef> {
     let (text, format) = (call.text(0), call.text(1));
     call.map(|row| {
-        let at = Fields::read(text(row), formats.at(row)).and_then(Fields::clock);
+        let at = read(row, text(row));
         at.map(|it| it.and_utc().timestamp_micros()).ok_or_else(|| {
             let message = format!("\"{}\" does not fit the format \"{}\"", text(row), format(row));
             Error::new(SqlState::INVALID_DATETIME_FORMAT, message)

@@ -56,16 +56,16 @@ pub fn count(call: &Call, count: Count) -> Result<ArrayRef> {
 pub fn boundaries(unit: Unit, [start, end]: [i64; 2], zone: &Zone) -> Checked<i64> {
     let day = |instant| zone.clock_at(instant).div_euclid(DAY);
     let number = |instant: i64| match unit {
-        Unit::Elapsed(length) => {
-            (instant + zone.offset_at(instant).rem_euclid(length)).div_euclid(length)
-        }
+        // When its unit began. A change of the clocks can leave part of one between two of those.
+        Unit::Elapsed(length) => instant - zone.clock_at(instant).rem_euclid(length),
         Unit::Days(length) => (day(instant) + DAYS_SINCE_MONDAY).div_euclid(length),
         Unit::Months(length) => {
             let date = Civil::of(day(instant));
             (12 * date.year + date.month - 1).div_euclid(length)
         }
     };
-    difference(number(start), number(end))
+    let length = if let Unit::Elapsed(length) = unit { length } else { 1 };
+    Ok(difference(number(start), number(end))? / length)
 }
 
 /// `date_sub`: how many whole units have passed.
