@@ -18,5 +18,5 @@ bare `SEMI` and `ANTI JOIN`, `printf` and `yearweek`. We added none of them, sin
 
 ## Tools
 
-`tests/tools` runs dbt, ibis, pgcli, ADBC's driver for PostgreSQL, node-postgres and pgx as real programs. dbt is 1.10, since the
-newest release downloads from GitHub while it is installed. DBeaver, Metabase and Grafana were not run. `catalog_queries.sql` has queries of the kinds that they send, written from memory.
+`tests/tools` runs dbt, psqlODBC, ibis, pgcli, ADBC's driver for PostgreSQL, node-postgres and pgx as real programs. dbt is 1.11, since the
+newest release downloads from GitHub while it is installed. DBeaver, Metabase, Grafana and Npgsql were not run. `catalog_queries.sql` has queries of the kinds that they send, written from memory.

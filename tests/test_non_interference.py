@@ -460,7 +460,8 @@ def test_no_function_reads_a_masked_value(cluster, part):
     with cluster.connect(user="ada", password="ada") as ada:
         for own in "date", "timestamp", "timestamptz":  # Python has no years before 1.
             ada.adapters.register_loader(own, TextLoader)
-        listed = f"SELECT DISTINCT proname FROM pg_proc WHERE proname !~ '{VARYING}' ORDER BY 1"
+        listed = f"""SELECT DISTINCT proname FROM pg_proc
+            WHERE prolang <> 12 AND proname !~ '{VARYING}' ORDER BY 1"""
         functions = [name for (name,) in ada.execute(listed)][part::8]
         forms = [call.replace("{x}", x) for call in CALLS for x in MASKED] + MIXED_CALLS
         asked = [f"SELECT {form.format(f=f)} FROM masked" for f in functions for form in forms]

@@ -201,7 +201,7 @@ def fuzz(
     """Goes through all functions in turn, in an order that the seed fixes."""
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE parts AS SELECT v FROM generate_series(1, 8) g(v)")
-        listed = "SELECT proname, prokind FROM pg_proc ORDER BY 1, 2"
+        listed = "SELECT proname, prokind FROM pg_proc WHERE prolang <> 12 ORDER BY 1, 2"
         functions = [it for it in connection.execute(listed) if "sleep" not in it[0]]
     random.Random(seed).shuffle(functions)
     calls, tally = [functions[at % len(functions)] for at in range(count)], Tally()

@@ -102,7 +102,12 @@ def fuzz_statements(cluster: Cluster, seed: int, count: int) -> tuple[list[str],
     """What went wrong, and how often each SQLSTATE came. Its timeout may end a statement."""
     findings, states = [], Counter()
     with cluster.connect(options="-c statement_timeout=2s") as connection:
-        functions = [name for (name,) in connection.execute("SELECT proname FROM pg_proc")]
+        functions = [
+            name
+            for (name,) in connection.execute(
+                "SELECT routine_name FROM information_schema.routines"
+            )
+        ]
         statements = mutated_statements(random.Random(seed), sorted(functions))
         for _, sql in zip(range(count), statements, strict=False):
             connection.pgconn.send_query(sql.encode())

@@ -147,3 +147,15 @@ def test_a_code_is_not_taken_for_a_date(ours, folder, style, code):
     ours.execute(f"""SET DateStyle = {style};
         CREATE EXTERNAL TABLE e STORED AS CSV LOCATION '{named.parent}/'""")
     assert ours.execute("SELECT code, release FROM e").fetchall() == [(code, code)] * 2
+
+
+def test_a_header_with_another_delimiter_names_it(ours, saved):
+    with pytest.raises(psycopg.DataError, match="DELIMITER ';'"):
+        loaded(ours, saved(b"id;depot;sent\n1;Oslo;2026-02-01\n"))
+
+
+def test_a_bad_value_is_told_in_the_types_of_sql(ours, saved):
+    ours.execute("CREATE TABLE t (id int, kg numeric(10, 2))")
+    for line, name in [(b"x,1", "integer"), (b"1,x", r"numeric\(10, 2\)")]:
+        with pytest.raises(psycopg.DataError, match=f"Its type is {name}"):
+            ours.execute(f"COPY t FROM '{saved(line)}'")

@@ -2,11 +2,13 @@
 
 import datetime
 import struct
+import uuid
 from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
 import pytest
+from adbc_driver_flightsql import dbapi
 
 from .test_copy_from_stdin import send
 
@@ -36,6 +38,22 @@ def test_cli48_an_ingested_value_is_converted_from_its_own_type(ours, flight, se
     flight.executemany("INSERT INTO t VALUES (?)", pa.table({"v": sent}))
     flight.adbc_ingest("t", pa.table({"v": sent}), mode="append")
     assert ours.execute("SELECT v::text FROM t").fetchall() == [(stored,)] * 2
+
+
+def test_cli50_a_uuid_fills_a_char_column(ours):
+    value = uuid.uuid4()
+    ours.execute("CREATE TABLE t (v char(37))")
+    ours.execute("INSERT INTO t VALUES (%s)", [value])
+    assert ours.execute("SELECT v FROM t").fetchall() == [(f"{value} ",)]
+
+
+def test_cli50_nanoseconds_in_a_list_are_refused_either_way(ours, flight):
+    ours.execute("CREATE TABLE t (v time[])")
+    sent = pa.table({"v": pa.array([[1999]], pa.list_(pa.duration("ns")))})
+    with pytest.raises(dbapi.Error, match="finer than microseconds"):
+        flight.executemany("INSERT INTO t VALUES (?)", sent)
+    with pytest.raises(dbapi.Error, match="finer than microseconds"):
+        flight.adbc_ingest("t", sent, mode="append")
 
 
 def array_of(element_type: int, element: bytes) -> bytes:

@@ -82,3 +82,14 @@ SELECT p.proname, pg_catalog.pg_get_expr(p.proargdefaults, 0) FROM pg_catalog.pg
 SELECT policyname FROM pg_catalog.pg_policies WHERE schemaname = 'shop';
 SELECT sequencename FROM pg_catalog.pg_sequences WHERE schemaname = 'shop';
 SELECT rulename FROM pg_catalog.pg_rewrite r WHERE r.ev_class = 'shop.parcels'::regclass AND r.ev_type <> '1'::"char";
+SELECT column_name, data_type, udt_name, character_maximum_length, datetime_precision
+FROM information_schema.columns WHERE table_schema = 'shop';
+SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'shop.places'::regclass AND attnum > 0;
+SELECT ns.nspname, t.typname, t.oid::int, p.proname = 'array_recv', r.rngsubtype::int
+FROM pg_type t JOIN pg_namespace ns ON ns.oid = t.typnamespace JOIN pg_proc p ON p.oid = t.typreceive
+LEFT JOIN pg_range r ON r.rngtypid = t.oid WHERE t.typname IN ('int4', '_int4', 'text', 'tstzrange', 'uuid');
+SELECT t.typname, item.typname, c.relkind
+FROM (SELECT pg_type.*, proname FROM pg_type LEFT JOIN pg_proc ON pg_proc.oid = pg_type.typreceive) t
+JOIN pg_type item ON item.oid = CASE WHEN t.proname = 'array_recv' THEN t.typelem END
+LEFT JOIN pg_class c ON c.oid = item.typrelid WHERE item.typname IN ('numeric', 'jsonb');
+SELECT t.oid, e.enumlabel FROM pg_enum e JOIN pg_type t ON t.oid = e.enumtypid ORDER BY oid, enumsortorder;

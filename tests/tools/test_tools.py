@@ -38,9 +38,10 @@ def run(cluster, ann, tmp_path):
 def test_a_dbt_project_is_built_twice(run, ann, tmp_path):
     shutil.copytree(HERE / "dbt", tmp_path, dirs_exist_ok=True)
     dbt, later = install.python_programs() / "dbt", "{factor: 2, last: 3}"
-    assert "PASS=10 " in run(dbt, "build", "--vars", "{factor: 1, last: 2}")
-    assert "PASS=10 " in run(dbt, "build", "--vars", later)
+    assert "PASS=11 " in run(dbt, "build", "--vars", "{factor: 1, last: 2}")
+    assert "PASS=11 " in run(dbt, "build", "--vars", later)
     assert ann("SELECT * FROM by_depot ORDER BY 1") == [("Köln", 2, 5), ("Oslo, N", 1, 8)]
+    assert ann("SELECT * FROM heavy ORDER BY 1") == [(1, "Köln"), (2, "Oslo, N")]
     assert ann("SELECT * FROM appended ORDER BY 1") == [(1, 2.5), (2, 4), (3, None)]
     for model in ("replaced", "merged"):
         assert ann(f"SELECT * FROM {model} ORDER BY 1") == [(1, 5), (2, 8), (3, None)]
@@ -49,7 +50,7 @@ def test_a_dbt_project_is_built_twice(run, ann, tmp_path):
 
     run(dbt, "docs", "generate", "--vars", later)
     nodes = json.loads((tmp_path / "target" / "catalog.json").read_text())["nodes"]
-    assert len(nodes) == 7
+    assert len(nodes) == 8
     assert nodes["model.freight.by_depot"]["columns"]["depot"]["comment"] == "The depot's name."
 
 
@@ -65,6 +66,16 @@ def test_ibis_stores_queries_and_lists_tables(run):
 def test_adbcs_driver_for_postgres_ingests_and_reads(run, ann):
     run(install.python_programs() / "python", HERE / "with_adbc.py")
     assert ann("SELECT name FROM ingested ORDER BY id") == [("a\tb",), (None,)]
+
+
+def test_psqlodbc_binds_reads_and_lists(run):
+    assert run(install.python_programs() / "python", HERE / "with_odbc.py").splitlines() == [
+        "[(1, 'Köln', Decimal('2.50'), datetime.date(2026, 1, 2))]",
+        "[('parcels', 'TABLE')]",
+        "[('id', 'int4', 10), ('depot', 'varchar', 4), ('kg', 'numeric', 8), ('due', 'date', 10)]",
+        "['id']",
+        "['id', 'depot', 'due']",
+    ]
 
 
 def test_pgcli_describes_and_queries(run, ann):
@@ -88,7 +99,9 @@ def test_pgx_copies_batches_and_reads(run):
 def test_the_questions_of_graphical_tools_are_answered_as_in_postgres(boss):
     shop = """CREATE SCHEMA shop; SET search_path = shop;
         CREATE TABLE parcels (id int PRIMARY KEY, kg numeric(8, 2) DEFAULT 1);
-        CREATE TABLE stops (at timestamptz, depot text); CREATE VIEW heavy AS SELECT * FROM parcels;
+        CREATE TABLE stops (at timestamptz(3), depot text, code varchar(4), near varchar[]);
+        CREATE VIEW heavy AS SELECT * FROM parcels;
+        CREATE VIEW places AS SELECT *, depot::varchar(9) AS short, code || 'x' AS more FROM stops;
         COMMENT ON TABLE parcels IS 'Sent'; COMMENT ON COLUMN parcels.kg IS 'Gross';
         COMMENT ON SCHEMA shop IS 'Sales'"""
     postgres = Postgres()

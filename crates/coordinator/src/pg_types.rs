@@ -8,5 +8,5 @@ pub mod types;
 pub use rows::{TextColumn, as_text};
 pub use types::{
     check_text, described, numeric_modifier, postgres_type, type_modifier, type_size,
-    with_utc_offset,
+    with_utc_offset, with_vectors,
 };

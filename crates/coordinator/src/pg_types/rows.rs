@@ -109,6 +109,9 @@ impl Column {
             BaseType::ZonedTime => {
                 zoned_time(array, super::types::utc_offset(field), format == Format::Binary)?
             }
+            _ if format == Format::Binary && super::types::is_vector(field) => {
+                binary_vector(array)?
+            }
             _ => writer(array, format)?,
         };
         Ok(Self { nulls: array.logical_nulls(), writer })
@@ -352,6 +355,20 @@ fn record(array: &ArrayRef) -> Result<Writer> {
         for (oid, field) in &fields {
             out.put_u32(*oid);
             field.write_field(row, out);
+        }
+    }))
+}
+
+/// Of the text of an `int2vector`: an array of one dimension, which counts from 0.
+fn binary_vector(array: &ArrayRef) -> Result<Writer> {
+    let texts = cast(array, &DataType::Utf8View)?.as_string_view().clone();
+    Ok(Box::new(move |row, out| {
+        let items: Vec<i16> =
+            texts.value(row).split(' ').filter_map(|it| it.parse().ok()).collect();
+        [1, 0, Type::INT2.oid(), items.len() as u32, 0].into_iter().for_each(|it| out.put_u32(it));
+        for item in items {
+            out.put_i32(2);
+            out.put_i16(item);
         }
     }))
 }

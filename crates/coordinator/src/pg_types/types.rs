@@ -1,7 +1,7 @@
 //! Which PostgreSQL type stands for each Arrow type. No value loses digits on the way, except
 //! that PostgreSQL's clock stops at microseconds.
 
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pivotwell_dialect::{BaseType, Json, Modifier, SqlType, UUID, is_row};
@@ -15,6 +15,7 @@ pub const EPOCH_DAYS: i64 = 10_957;
 pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 const UTC_OFFSET: &str = "pivotwell.utc_offset";
+const VECTOR: &str = "pivotwell.vector";
 
 /// Each type that we read or write, its array type, and its size if that is fixed.
 const TYPES: [(Type, Type, i16); 21] = [
@@ -275,9 +276,26 @@ pub fn utc_offset(field: &Field) -> i64 {
     field.metadata().get(UTC_OFFSET).and_then(|it| it.parse().ok()).unwrap_or_default()
 }
 
+/// Notes that the texts at these positions are printed vectors. psqlODBC reads a key's columns only from an `int2vector`.
+pub fn with_vectors(schema: SchemaRef, positions: &[usize]) -> SchemaRef {
+    if positions.is_empty() {
+        return schema;
+    }
+    let mut fields: Vec<_> = schema.fields().iter().map(|it| Field::clone(it)).collect();
+    positions
+        .iter()
+        .for_each(|&at| _ = fields[at].metadata_mut().insert(VECTOR.into(), String::new()));
+    Schema::new_with_metadata(fields, schema.metadata().clone()).into()
+}
+
+pub fn is_vector(field: &Field) -> bool {
+    field.metadata().contains_key(VECTOR)
+}
+
 pub fn row_description(schema: &Schema, formats: &[Format]) -> RowDescription {
     let fields = schema.fields().iter().zip(formats).map(|(field, format)| {
-        let (postgres, modifier) = described(field);
+        let (postgres, modifier) =
+            if is_vector(field) { (Type::INT2_VECTOR, -1) } else { described(field) };
         let size = type_size(&postgres);
         let name = field.name().replace('\0', "");
         FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, *format as i16)

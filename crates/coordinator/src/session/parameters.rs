@@ -24,6 +24,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use serde::{Deserialize, Serialize};
 
+pub use self::inexact::refusal as inexact_interval;
 pub use self::inference::{Destination, Part, infer};
 pub use self::modifiers::mark_open_modifiers;
 

@@ -368,6 +368,7 @@ impl Request {
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {
         let (state, plan) = self.bind(pinned).await?;
         let written = (!self.parameters.is_empty()).then(|| plan.clone());
+        let vectors = dialect::vector_columns(&plan);
         let plan = dialect::print_vectors(plan, |_| true).map_err(to_error)?;
         let plan = match self.first_stand_in {
             Some(first) => any_keys::hide_keys(plan, first)?,
@@ -380,6 +381,7 @@ impl Request {
         if let Some(written) = written {
             planned.schema = parameters::mark_open_modifiers(&written, &planned.schema);
         }
+        planned.schema = crate::pg_types::with_vectors(planned.schema, &vectors);
         Ok(Planned { plan: dialect::with_spaces(planned.plan).map_err(to_error)?, ..planned })
     }
 

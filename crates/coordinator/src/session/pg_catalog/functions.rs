@@ -12,7 +12,7 @@ use pivotwell_dialect::{CATALOG, quote_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::snapshot::{Assignment, Relation, Snapshot};
-use super::tables::{PROCEDURES, Procedure, types};
+use super::tables::{PROCEDURES, Procedure, procedure_oid, types};
 use super::{PG_CATALOG, keys, rights};
 use crate::pg_types::postgres_type;
 use crate::session::activity::SignalKind;
@@ -23,6 +23,7 @@ pub const OID_OF: &str = "__oid_of";
 pub const NAME_OF: &str = "__name_of";
 pub const SET_CONFIG: &str = "set_config";
 pub const SET_CONFIG_IF_ANY_ROW: &str = "__set_config_if_any_row";
+pub const TO_REGPROC: &str = "to_regproc";
 const TYPE_OF: &str = "pg_typeof";
 
 /// The names that SQL has for types, after those in `pg_type`.
@@ -107,6 +108,7 @@ static FUNCTIONS: &[Function] = &[
     text(NAME_OF, |call| call.name(&call.text(1).unwrap_or_default())),
     number("to_regclass", |call| call.oid("regclass")),
     number("to_regnamespace", |call| call.oid("regnamespace")),
+    number(TO_REGPROC, |call| call.oid("regproc")),
     number("to_regrole", |call| call.oid("regrole")),
     number("to_regtype", |call| call.oid("regtype")),
     text("pg_get_userbyid", |call| call.name("regrole")),
@@ -231,6 +233,10 @@ fn type_name(oid: i64, modifier: Option<i64>) -> Result<Option<String>> {
             Some(format!("numeric({},{})", (size - 4) >> 16, ((size - 4) & 0x7ff ^ 0x400) - 0x400))
         }
         (_, "bpchar", Some(size @ 5..)) => Some(format!("character({})", size - 4)),
+        (_, "varchar", Some(size @ 5..)) => Some(format!("character varying({})", size - 4)),
+        (_, "time" | "timestamp" | "timestamptz", Some(decimals @ 0..)) => {
+            type_name(oid, None)?.map(|it| it.replacen(' ', &format!("({decimals}) "), 1))
+        }
         // `character` would be read as `character(1)`.
         (_, "bpchar", Some(_)) => Some(name.into()),
         _ => Some(SQL_NAMES.iter().find(|(own, _)| *own == name).map_or(name, |it| it.1).into()),
@@ -293,6 +299,7 @@ impl Call<'_> {
         let found = match kind {
             "regclass" => self.snapshot.relation(&written),
             "regrole" => self.snapshot.role(bare),
+            "regproc" => (bare == "-").then_some(0).or_else(|| procedure_oid(bare)),
             "regnamespace" => self.snapshot.namespace(bare),
             _ => {
                 let bare = bare.to_lowercase();
@@ -318,6 +325,7 @@ impl Call<'_> {
         let name = match (kind, oid) {
             (_, None) => self.text(0).map(|name| name.trim_start_matches("pg_catalog.").into()),
             ("regtype", Some(oid)) => type_name(oid.into(), None)?,
+            ("regproc", _) => self.procedure().map(|it| it.name.clone()),
             ("regrole", Some(oid)) => self.snapshot.roles.get(&oid).map(|(name, _)| name.clone()),
             ("regnamespace", Some(oid)) => {
                 self.snapshot.namespaces.get(&oid).map(|it| it.0.clone())

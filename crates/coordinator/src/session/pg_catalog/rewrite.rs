@@ -123,16 +123,31 @@ fn oid_cast(expr: &Expr) -> Option<(&Expr, Expr)> {
     OID_TYPES.contains(&&*name).then(|| (&**operand, Expr::value(Value::SingleQuotedString(name))))
 }
 
-/// Whether it is a column of `pg_type` that holds a function. Here it has the name, and `-` for the oid 0.
-fn is_function_of_type(expr: &Expr) -> bool {
-    let name = match expr {
-        Expr::Identifier(name) => Some(name),
-        Expr::CompoundIdentifier(path) => path.last(),
+fn column_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Identifier(name) => Some(folded(name)),
+        Expr::CompoundIdentifier(path) => path.last().map(folded),
         _ => None,
+    }
+}
+
+/// Where one of the [`tables::TYPE_FUNCTIONS`] meets an oid, it is its function's oid.
+fn read_functions_as_oids(expr: &mut Expr) {
+    let is_oid = |it: &Expr| {
+        column_name(it).as_deref() == Some("oid")
+            || matches!(it, Expr::Value(it) if matches!(it.value, Value::Number(..)))
     };
-    name.is_some_and(|it| {
-        matches!(&*folded(it), "typinput" | "typoutput" | "typreceive" | "typsend")
-    })
+    let operand = match expr {
+        Expr::BinaryOp { left, right, .. } if is_oid(left) => right,
+        Expr::BinaryOp { left, right, .. } if is_oid(right) => left,
+        Expr::Cast { expr, data_type, .. } if data_type.to_string().eq_ignore_ascii_case("oid") => {
+            expr
+        }
+        _ => return,
+    };
+    if column_name(operand).is_some_and(|it| tables::TYPE_FUNCTIONS.contains(&&*it)) {
+        **operand = call(functions::TO_REGPROC, vec![Expr::clone(operand)]);
+    }
 }
 
 fn as_name(expr: &Expr) -> Option<Expr> {
@@ -156,12 +171,8 @@ impl VisitorMut for Named {
         if let Some(expanded) = vectors::expanded(expr) {
             *expr = expanded;
         }
-        if let Expr::BinaryOp { left, right, .. } = expr
-            && self.has_pg_type
-            && is_function_of_type(left)
-            && right.to_string() == "0"
-        {
-            **right = Expr::value(Value::SingleQuotedString("-".into()));
+        if self.has_pg_type {
+            read_functions_as_oids(expr);
         }
         if let Some((operand, kind)) = oid_cast(expr) {
             *expr = match kind.to_string().contains("regproc") {

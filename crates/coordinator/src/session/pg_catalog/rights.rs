@@ -176,13 +176,14 @@ pub fn view_rules(snapshot: &Snapshot) -> Columns {
     ]
 }
 
-/// From the rule of each view to what it reads. dbt learns from these what `CASCADE` drops.
+/// From the rule of each view to the view itself, and to what it reads. dbt learns from these what `CASCADE` drops.
 pub fn dependencies(snapshot: &Snapshot) -> Columns {
     let all = snapshot.relations.iter().flat_map(|(view, it)| {
         let read = snapshot.entry(it).into_iter().flat_map(|entry| entry.references());
-        read.filter_map(|id| Some((*view, snapshot.oid_of(id)?)))
+        let own = it.is_view.then_some((*view, *view, "i"));
+        own.into_iter().chain(read.filter_map(|id| Some((*view, snapshot.oid_of(id)?, "n"))))
     });
-    let (views, read): (Vec<_>, Vec<_>) = all.unzip();
+    let (views, read, kinds): (Vec<_>, Vec<_>, Vec<_>) = all.multiunzip();
     vec![
         ("objid", numbers(views)),
         ("classid", numbers(snapshot.relation("pg_rewrite"))),
@@ -190,6 +191,6 @@ pub fn dependencies(snapshot: &Snapshot) -> Columns {
         ("refobjid", numbers(read)),
         ("refclassid", numbers(snapshot.relation("pg_class"))),
         ("refobjsubid", numbers([0])),
-        ("deptype", texts(["n"])),
+        ("deptype", texts(kinds)),
     ]
 }

@@ -15,8 +15,10 @@ use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::{
     PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable,
 };
+use pgwire::api::Type;
 use pivotwell_dialect::{
-    CATALOG, Modifier, SqlType, VECTORS, is_internal, is_number, macro_names, session_state,
+    BaseType, CATALOG, Modifier, SqlType, VECTORS, is_internal, is_number, macro_names,
+    session_state,
 };
 use pivotwell_protocol::{Error, Result};
 
@@ -50,6 +52,11 @@ const HEAP: i64 = 2;
 const BTREE: i64 = 403;
 const UTF8: i64 = 6;
 const ANY_TYPE: i64 = 2276;
+/// Two rows of `pg_language`.
+const INTERNAL: i64 = 12;
+const SQL: i64 = 14;
+/// The columns of `pg_type` that hold a function. Here they have its name, and `-` for the oid 0.
+pub const TYPE_FUNCTIONS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typsend"];
 
 /// Each table, with its rows if they are constant and otherwise with none.
 static TEMPLATES: LazyLock<Result<BTreeMap<&str, RecordBatch>>> =
@@ -253,19 +260,30 @@ fn classes(snapshot: &Snapshot) -> Columns {
     ]
 }
 
+/// A column's type and its modifier as they were declared. A client gets the values of some as `text`.
+pub fn declared(field: &Field) -> (Type, i32) {
+    let (sent, own) = (described(field), SqlType::of(field));
+    let length = |more: i32| own.length().map_or(-1, |it| (it as i32).saturating_add(more));
+    match (own.base, own.modifier) {
+        (BaseType::Varchar, _) if sent.0 == Type::TEXT => (Type::VARCHAR, length(4)),
+        (BaseType::Varchar, _) => (Type::VARCHAR_ARRAY, length(4)),
+        (BaseType::Time | BaseType::Timestamp | BaseType::Timestamptz, _) => (sent.0, length(0)),
+        (_, Modifier::Digits { precision, scale })
+            if is_number(field.data_type()) && SqlType::marked_on(field).is_some() =>
+        {
+            (sent.0, numeric_modifier(precision, scale))
+        }
+        _ => sent,
+    }
+}
+
 fn attributes(snapshot: &Snapshot) -> Columns {
     let all = || {
         let relations = snapshot.relations.iter();
         relations.flat_map(|(oid, it)| it.schema.fields().iter().zip(1..).map(|it| (*oid, it)))
     };
-    let types = || all().map(|(_, (field, _))| described(field).0);
-    let modifiers =
-        all().map(|(_, (field, _))| match SqlType::marked_on(field).map(|it| it.modifier) {
-            Some(Modifier::Digits { precision, scale }) if is_number(field.data_type()) => {
-                numeric_modifier(precision, scale)
-            }
-            _ => described(field).1,
-        });
+    let types = || all().map(|(_, (field, _))| declared(field).0);
+    let modifiers = all().map(|(_, (field, _))| declared(field).1);
     let rules =
         || all().map(|(oid, (_, number))| snapshot.relations[&oid].rules.get(number as usize - 1));
     vec![
@@ -297,9 +315,11 @@ fn settings(snapshot: &Snapshot) -> Columns {
     ]
 }
 
-/// A function that queries can call. Its oid is its position among all, from 1.
+/// A function that queries can call, or that `pg_type` names. Its oid is its position among all, from 1.
 pub struct Procedure {
-    name: String,
+    pub name: String,
+    /// [`INTERNAL`] if it cannot be called. Npgsql tells an array by the name of such a function.
+    language: i64,
     /// As `prokind` has it.
     kind: &'static str,
     pub arguments: String,
@@ -323,18 +343,35 @@ pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         Procedure {
             name: name.into(),
             kind,
+            language: SQL,
             arguments: inside.map_or("…", |(arguments, _)| arguments).into(),
             description: about.map(|about| about.description.clone()),
         }
     });
-    described.collect()
+    let of_types =
+        TYPE_FUNCTIONS.iter().filter_map(|it| template("pg_type").ok()?.column_by_name(it));
+    let of_types = of_types.flat_map(|it| it.as_string::<i32>().iter().flatten());
+    let of_types = BTreeSet::from_iter(of_types.filter(|it| *it != "-")).into_iter();
+    let of_types = of_types.map(|name| Procedure {
+        name: name.into(),
+        kind: "f",
+        language: INTERNAL,
+        arguments: "internal".into(),
+        description: None,
+    });
+    described.chain(of_types).collect()
 });
+
+pub fn procedure_oid(name: &str) -> Option<i32> {
+    PROCEDURES.iter().zip(1..).find(|(it, _)| it.name == name).map(|(_, oid)| oid)
+}
 
 fn procedures() -> Columns {
     vec![
         ("oid", numbers(1..=PROCEDURES.len() as i64)),
         ("proname", texts(PROCEDURES.iter().map(|it| &it.name))),
         ("prokind", texts(PROCEDURES.iter().map(|it| it.kind))),
+        ("prolang", numbers(PROCEDURES.iter().map(|it| it.language))),
         ("pronamespace", numbers([CATALOG_OID])),
         ("proowner", numbers([OWNER])),
         ("prorettype", numbers([ANY_TYPE])),

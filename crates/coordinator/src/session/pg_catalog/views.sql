@@ -82,9 +82,9 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
        a.attname AS column_name, a.attnum::int AS ordinal_position, d.adbin AS column_default,
        CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
        CASE WHEN a.attndims > 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END AS data_type,
-       CASE WHEN t.typname = 'bpchar' THEN nullif(a.atttypmod, -1) - 4
+       CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(a.atttypmod, -1) - 4
             END::int AS character_maximum_length,
-       CASE WHEN t.typname = 'bpchar' THEN (nullif(a.atttypmod, -1) - 4) * 4
+       CASE WHEN t.typname IN ('bpchar', 'varchar') THEN (nullif(a.atttypmod, -1) - 4) * 4
             END::int AS character_octet_length,
        CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
             WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
@@ -94,7 +94,8 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
        CASE WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) % 65536
             WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0 END::int AS numeric_scale,
        CASE WHEN t.typname = 'date' THEN 0
-            WHEN t.typcategory IN ('D', 'T') THEN 6 END::int AS datetime_precision,
+            WHEN t.typcategory IN ('D', 'T') THEN coalesce(nullif(a.atttypmod, -1), 6)
+            END::int AS datetime_precision,
        NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
        NULL::text AS domain_schema, NULL::text AS domain_name, current_database() AS udt_catalog,
        'pg_catalog' AS udt_schema, t.typname AS udt_name, 'NO' AS is_identity,
@@ -130,7 +131,8 @@ SELECT current_database() AS specific_catalog, 'pg_catalog' AS specific_schema,
        proname AS specific_name, current_database() AS routine_catalog,
        'pg_catalog' AS routine_schema, proname AS routine_name, 'FUNCTION' AS routine_type,
        pg_get_function_result(oid) AS data_type, NULL::text AS routine_definition
-FROM pg_proc;
+FROM pg_proc
+WHERE prolang <> 12;
 
 CREATE VIEW information_schema.character_sets AS
 SELECT NULL::text AS character_set_catalog, NULL::text AS character_set_schema,

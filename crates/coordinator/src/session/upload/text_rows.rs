@@ -8,6 +8,7 @@ use super::{PART_BYTES, Part};
 use crate::pg_types::TextColumn;
 use crate::session::Value;
 use crate::session::arrow_parameters::value_at;
+use crate::session::parameters::inexact_interval;
 
 #[derive(Default)]
 pub struct TextRows {
@@ -79,12 +80,24 @@ impl TextRows {
             for (column, printer) in batch.columns().iter().zip(&printers) {
                 match printer {
                     Some(printer) => self.push_field(|out| printer.write(row, out)),
-                    None => self.push_value(&value_at(column, row)?),
+                    None => self.push_value(&exact_in_lists(value_at(column, row)?)?),
                 }
             }
             self.end_row();
         }
         Ok(())
+    }
+}
+
+/// As in a parameter, only an interval that stands alone may lose a fraction of a microsecond.
+fn exact_in_lists(value: Value) -> Result<Value> {
+    fn is_inexact(item: &Value) -> bool {
+        matches!(item, Value::JustAbove(_))
+            || matches!(item, Value::List(it) if it.iter().any(is_inexact))
+    }
+    match &value {
+        Value::List(items) if items.iter().any(is_inexact) => Err(inexact_interval()),
+        _ => Ok(value),
     }
 }
 

@@ -1,0 +1,1 @@
+SELECT id, depot::varchar(12) AS depot FROM {{ ref('sent') }} WHERE kg > 4
