@@ -62,7 +62,7 @@ def test_workers_without_a_copy_pass_the_pages_of_a_hot_key_on(client):
 
 
 def test_a_later_query_asks_the_holder_only_whether_it_still_has_the_file(client):
-    """One byte shows that. A worker that had no task before reads its pages, so the join is repeated."""
+    """One byte shows that. A worker with no earlier task reads its pages, so the join repeats."""
 
     def reads_only_single_bytes() -> bool:
         readers = [it for it in workers_of_the_join(client) if it.file_reads_made]

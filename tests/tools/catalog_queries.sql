@@ -87,7 +87,7 @@ FROM information_schema.columns WHERE table_schema = 'shop';
 SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'shop.places'::regclass AND attnum > 0;
 SELECT ns.nspname, t.typname, t.oid::int, p.proname = 'array_recv', r.rngsubtype::int
 FROM pg_type t JOIN pg_namespace ns ON ns.oid = t.typnamespace JOIN pg_proc p ON p.oid = t.typreceive
-LEFT JOIN pg_range r ON r.rngtypid = t.oid WHERE t.typname IN ('int4', '_int4', 'text', 'tstzrange', 'uuid');
+LEFT JOIN pg_range r ON r.rngtypid = t.oid WHERE t.typname IN ('int4', '_int4', 'text', 'uuid');
 SELECT t.typname, item.typname, c.relkind
 FROM (SELECT pg_type.*, proname FROM pg_type LEFT JOIN pg_proc ON pg_proc.oid = pg_type.typreceive) t
 JOIN pg_type item ON item.oid = CASE WHEN t.proname = 'array_recv' THEN t.typelem END

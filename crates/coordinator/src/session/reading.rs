@@ -6,7 +6,7 @@
 
 use arrow::datatypes::SchemaRef;
 use chrono::TimeDelta;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_catalog::{Change, Reading, WriteSource};
 use pivotwell_dialect::StartTimes;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
-use itertools::Itertools;
 use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_catalog::{Directory, Principal, RelationEntry, RelationKind, RoleId};
 use pivotwell_dialect::{self as dialect};

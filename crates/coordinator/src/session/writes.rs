@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::{FutureExt, TryStreamExt};
+use futures::TryStreamExt;
 use pivotwell_catalog::{AsOf, Change, Layout, WriteSource, not_gathered};
 use pivotwell_executor::compile::changes::ChangeReport;
 use pivotwell_formats::write::written_files;

@@ -5,7 +5,6 @@ mod restoring;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::future::OptionFuture;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_protocol::{Checkpoint, Error, QueryId, Result, Rows, SqlState};

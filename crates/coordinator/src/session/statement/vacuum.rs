@@ -2,7 +2,6 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use futures::FutureExt;
 use pivotwell_catalog::WrittenName;
 use pivotwell_protocol::Result;
 use pivotwell_sql::tables::written_name;

@@ -5,7 +5,6 @@
 
 use std::time::Instant;
 
-use futures::FutureExt;
 use pivotwell_catalog::Scope;
 use pivotwell_protocol::{Result, Term};
 
