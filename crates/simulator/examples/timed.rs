@@ -6,19 +6,17 @@
 //! pause, or `steady` at 60% of what 24 such clients get through. `crowd` is that with 600 users, and
 //! `reports` also has two long joins that never pause.
 
+mod figures;
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use figures::{FLOOR, Figures, note};
 use pivotwell_simulator::timed::{Arrivals, Cluster, Ended, Fault, Kind, PEAK_HOUR, Setup};
-use rayon::prelude::*;
 
 const RUSH: Arrivals = Arrivals::Clients(200);
 const RECOVERABLE: Duration = Duration::from_secs(60);
-/// A slowdown is over the query's time alone, or over this if that is more.
-const FLOOR: Duration = Duration::from_millis(100);
-
-type Figures = BTreeMap<String, Vec<f64>>;
 
 fn main() -> ExitCode {
     let words: Vec<_> = std::env::args().skip(1).collect();
@@ -43,30 +41,9 @@ fn main() -> ExitCode {
         );
         return ExitCode::FAILURE;
     };
-    let played = (0..seeds).into_par_iter().map(|seed| {
-        let mut cluster = Cluster::new(Setup { workers: workers as u32, rows_a_worker, seed });
-        let mut figures = Figures::new();
-        play(&mut cluster, &mut figures);
-        let each = cluster.scheduling.as_secs_f64() * 1e6 / cluster.tasks as f64;
-        note(&mut figures, "scheduler: real microseconds a task", each);
-        note(&mut figures, "tasks", cluster.tasks as f64);
-        figures
-    });
-    let mut all = Figures::new();
-    for (name, figures) in played.collect::<Vec<_>>().into_iter().flatten() {
-        all.entry(name).or_default().extend(figures);
-    }
-    println!("{:40}{:>10}{:>10}{:>10}{:>10}", "", "p50", "p90", "p99", "most");
-    for (name, mut figures) in all {
-        figures.sort_by(f64::total_cmp);
-        let at = |percent: usize| figures[(figures.len() * percent).div_ceil(100) - 1];
-        println!("{name:40}{:10.2}{:10.2}{:10.2}{:10.2}", at(50), at(90), at(99), at(100));
-    }
+    let workers = workers as u32;
+    figures::print(seeds, |seed| Cluster::new(Setup { workers, rows_a_worker, seed }), play);
     ExitCode::SUCCESS
-}
-
-fn note(figures: &mut Figures, name: impl ToString, figure: f64) {
-    figures.entry(name.to_string()).or_default().push(figure);
 }
 
 fn alone(cluster: &mut Cluster, figures: &mut Figures) {

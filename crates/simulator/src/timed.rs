@@ -1,4 +1,4 @@
-//! Times the real scheduler and planner on a large cluster of uneven one-core machines.
+//! Times the real scheduler and planner on a large cluster of uneven machines.
 //!
 //! No row is computed, so a terabyte takes seconds. A task costs what its rows would, a machine
 //! serves its readers before it computes, and nothing fails unless a test asks for it.
@@ -7,10 +7,13 @@
 
 mod faults;
 mod fetch;
+mod hardware;
+mod in_order;
 mod machine;
 mod mix;
 mod peers;
 mod pricing;
+mod tails;
 #[cfg(test)]
 mod tests;
 
@@ -18,20 +21,22 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 pub use faults::Fault;
+pub use hardware::Hardware;
 use machine::Machine;
+pub use machine::Meter;
 use mix::{Case, Tables};
-pub use mix::{Kind, PEAK_HOUR};
+pub use mix::{Kind, PEAK_HOUR, PEAK_HOUR_IN_STRIPES};
 use pivotwell_planner::Planner;
 use pivotwell_protocol::profile::Profile;
 use pivotwell_protocol::{Costs, Order, QueryId, Report, Settings, WorkerId};
 use pivotwell_scheduler::{Action, Event, Scheduler, Trace};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+pub use tails::{Interval, Tail};
 
 use crate::Random;
 
-const STEP: Duration = Duration::from_millis(1);
-const STEPS_A_TICK: u128 = 50;
+const MILLIS_A_TICK: u128 = 50;
 const USERS: u64 = 20;
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +63,9 @@ pub struct Ended {
 
 pub struct Cluster {
     pub setup: Setup,
+    pub hardware: Hardware,
+    /// The kinds of query of the peak hour, with their weights.
+    pub mix: &'static [(Kind, u32)],
     /// The real time that the scheduler has taken, and the tasks that it has sent.
     pub scheduling: Duration,
     pub tasks: u64,
@@ -65,6 +73,8 @@ pub struct Cluster {
     /// How many users send queries, and how many others run one [`Kind::Report`] after another.
     pub users: u64,
     pub reports: usize,
+    /// A fault that is to strike at this time, and the number of its victim.
+    pub ambush: Option<(Duration, usize, Fault)>,
     random: Random,
     scheduler: Scheduler,
     machines: Vec<Machine>,
@@ -77,19 +87,27 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(setup: Setup) -> Self {
+        Self::of(setup, Hardware::OWN)
+    }
+
+    pub fn of(setup: Setup, hardware: Hardware) -> Self {
         let mut random = Random::seed_from_u64(setup.seed);
-        let machines: Vec<_> = (0..setup.workers).map(|id| Machine::new(id, &mut random)).collect();
+        let machines: Vec<_> =
+            (0..setup.workers).map(|id| Machine::new(id, hardware, &mut random)).collect();
         let greet = |(id, machine): (u32, &Machine)| Event::Reported {
             worker: WorkerId(id),
             report: Report::Hello(machine.hello()),
         };
         let mut cluster = Self {
             setup,
+            hardware,
+            mix: &PEAK_HOUR,
             scheduling: Duration::ZERO,
             tasks: 0,
             now: Duration::ZERO,
             users: USERS,
             reports: 0,
+            ambush: None,
             scheduler: Scheduler::default(),
             events: (0..).zip(&machines).map(greet).collect(),
             tables: Tables::new(setup, &mut random),
@@ -107,6 +125,11 @@ impl Cluster {
         self.alone_with(kind, [])
     }
 
+    /// Of each machine that there has been.
+    pub fn meters(&self) -> Vec<Meter> {
+        self.machines.iter().map(|machine| machine.meter).collect()
+    }
+
     /// Of the query that has ended last.
     pub fn profile(&self) -> Option<Profile> {
         let (planner, trace) = self.last_ended.as_ref()?;
@@ -121,11 +144,10 @@ impl Cluster {
                 _ if self.now >= end => false,
                 Arrivals::Clients(clients) => self.cases.len() < clients,
                 Arrivals::PerSecond(rate) => {
-                    self.random.random_bool((rate * STEP.as_secs_f64()).min(1.0))
+                    self.random.random_bool((rate * self.hardware.step.as_secs_f64()).min(1.0))
                 }
             };
-            if arrives
-                && let Ok(&(kind, _)) = PEAK_HOUR.choose_weighted(&mut self.random, |it| it.1)
+            if arrives && let Ok(&(kind, _)) = self.mix.choose_weighted(&mut self.random, |it| it.1)
             {
                 self.submit(kind);
             }
@@ -149,9 +171,12 @@ impl Cluster {
     }
 
     fn step(&mut self) -> Vec<Ended> {
-        self.now += STEP;
+        self.now += self.hardware.step;
+        if let Some((_, victim, fault)) = self.ambush.take_if(|it| it.0 <= self.now) {
+            self.strike(victim, fault);
+        }
         machine::step_all(&mut self.machines, self.now, &mut self.random, &mut self.events);
-        if self.now.as_millis().is_multiple_of(STEPS_A_TICK) {
+        if self.now.as_millis().is_multiple_of(MILLIS_A_TICK) {
             self.events.push(Event::Tick);
         }
         let began = Instant::now();

@@ -13,6 +13,8 @@ pub enum Fault {
     Pause(Duration),
     /// From now on the machine can spend only this share of its time on serving.
     SlowToServe(f64),
+    /// From now on the machine is so many times slower.
+    Slow(f64),
     /// It is lost for good, and the coordinator sees its stream end.
     Kill,
     /// It asks to leave. Once it may, a new machine takes its place.
@@ -47,12 +49,13 @@ impl Cluster {
         }
     }
 
-    fn strike(&mut self, id: usize, fault: Fault) {
+    pub(super) fn strike(&mut self, id: usize, fault: Fault) {
         let (worker, machine) = (WorkerId(id as u32), &mut self.machines[id]);
         machine.is_replaced |= matches!(fault, Fault::Restart | Fault::Replace);
         match fault {
             Fault::Pause(length) => machine.paused_until = self.now + length,
             Fault::SlowToServe(share) => machine.serving_share = share,
+            Fault::Slow(times) => machine.speed /= times,
             Fault::Kill | Fault::Replace => self.events.push(Event::Disconnected { worker }),
             Fault::Restart => {
                 self.events.push(Event::Reported { worker, report: Report::Draining })

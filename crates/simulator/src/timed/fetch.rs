@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use pivotwell_protocol::{AttemptId, ExchangeId, Moves, OpenReply, ReadPace, Stall};
 
-use super::pricing::CALL;
-
 const CALLS_AT_ONCE: usize = 8;
 /// A reader with more holders than this calls so many at once.
 const MANY_HOLDERS: usize = 32;
@@ -90,8 +88,9 @@ impl Fetch {
         self.pace.stall(open.map(|it| (it.1.holder, it.2)), now - self.began)
     }
 
-    /// Turns to the new holders of moved outputs. Returns the open calls that it has dropped.
-    pub fn follow(&mut self, moves: &Moves) -> Vec<(usize, usize)> {
+    /// Turns to the new holders of moved outputs. Returns the open calls that it has dropped. A
+    /// new one costs its holder `call`.
+    pub fn follow(&mut self, moves: &Moves, call: f64) -> Vec<(usize, usize)> {
         let new_holder = |it: &(_, _)| moves.follow(it.0, it.1)?.holder.parse().ok();
         let moved = |it: &Request| it.outputs.iter().filter_map(new_holder).count();
         let mut again: Vec<_> = self.waiting.extract_if(.., |it| moved(it) > 0).collect();
@@ -106,11 +105,11 @@ impl Fetch {
                 let holder = new_holder(output).unwrap_or(holder);
                 let queued = self.waiting.iter().position(|it| it.holder == holder);
                 let position = queued.unwrap_or_else(|| {
-                    self.waiting.push(Request { holder, work: CALL, ..Request::default() });
+                    self.waiting.push(Request { holder, work: call, ..Request::default() });
                     self.waiting.len() - 1
                 });
                 let request = &mut self.waiting[position];
-                request.work += (work - CALL) / outputs.len() as f64;
+                request.work += (work - call) / outputs.len() as f64;
                 request.rows_sent += rows_sent / outputs.len() as f64;
                 request.outputs.push((
                     output.0,

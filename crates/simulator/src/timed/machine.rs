@@ -1,4 +1,4 @@
-//! A machine of one core, which serves its readers first and gives its attempts turns with the rest.
+//! A machine, which serves its readers first and gives its attempts turns with the rest.
 //! Costs are in nanoseconds of the fastest machine.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,7 +12,7 @@ use pivotwell_protocol::{
 use pivotwell_scheduler::Event;
 use rand::RngExt;
 
-use super::STEP;
+use super::Hardware;
 use super::fetch::{Fetch, Request};
 use super::mix::{Case, ROW_BYTES};
 use super::peers::Peers;
@@ -23,14 +23,30 @@ use crate::Random;
 const LEAST_FOR_COMPUTING: f64 = 0.03;
 /// One machine in so many is always three times slower than it should be.
 const ONE_SICK_IN: u32 = 60;
-/// About once in so many steps, a machine runs at a fifth of its speed for a spell.
-const STEPS_BETWEEN_SPELLS: u32 = 200_000;
+/// About once in so many milliseconds, a machine runs at a fifth of its speed for a spell.
+const MILLIS_BETWEEN_SPELLS: u32 = 200_000;
 const SPELL: Duration = Duration::from_secs(3);
 const PAGE_ROWS: f64 = 16_384.0;
+
+/// What a machine has done since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Meter {
+    /// The rows of stored files that its attempts were to read, and those of them from other machines.
+    pub stored_rows: f64,
+    pub remote_rows: f64,
+    pub sent: Bytes,
+    /// What it could have done, and what its finished attempts would have needed with all input at hand.
+    pub capacity: f64,
+    pub useful_work: f64,
+    /// When it last ended an attempt that had scanned.
+    pub scanned_until: Duration,
+}
 
 #[derive(Default)]
 pub struct Machine {
     id: u32,
+    hardware: Hardware,
+    pub meter: Meter,
     /// The number of its stored files' disk, which its successor takes over.
     disk: u32,
     /// When it dies, a new machine takes its place.
@@ -65,6 +81,9 @@ struct Attempt {
     id: (QueryId, AttemptId),
     stage: StageId,
     work: f64,
+    /// Without that of receiving.
+    useful_work: f64,
+    scanned: Bytes,
     done: f64,
     /// The time that it has had the core for.
     cpu: Duration,
@@ -89,12 +108,16 @@ struct Call {
 
 pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events: &mut Vec<Event>) {
     let (mut answered, mut made, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
-    if random.random_ratio((all.len() as u32).min(STEPS_BETWEEN_SPELLS), STEPS_BETWEEN_SPELLS) {
+    let passed = all.len() as u32 * all[0].hardware.step.as_millis() as u32;
+    if random.random_ratio(passed.min(MILLIS_BETWEEN_SPELLS), MILLIS_BETWEEN_SPELLS) {
         all[random.random_range(0..all.len())].slow_until = now + SPELL;
     }
     for machine in all.iter_mut().filter(|it| it.paused_until <= now) {
         let speed = if now < machine.slow_until { machine.speed / 5.0 } else { machine.speed };
-        let time = speed * STEP.as_nanos() as f64;
+        let Hardware { slots, step, connection, .. } = machine.hardware;
+        let cores = f64::from(slots) - connection * machine.peers.count() as f64;
+        let time = speed * step.as_nanos() as f64 * cores;
+        machine.meter.capacity += speed * step.as_nanos() as f64 * f64::from(slots);
         let served = machine.serve(time * machine.serving_share, speed, &mut answered);
         machine.call(now, &mut made);
         machine.compute(time - served, speed, now);
@@ -120,11 +143,12 @@ pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events:
 }
 
 impl Machine {
-    pub fn new(id: u32, random: &mut Random) -> Self {
+    pub fn new(id: u32, hardware: Hardware, random: &mut Random) -> Self {
         let health = if random.random_ratio(1, ONE_SICK_IN) { 1.0 / 3.0 } else { 1.0 };
         let (speed, beat) = (health * random.random_range(0.5..1.0), Pace::default().beat);
         Self {
             id,
+            hardware,
             disk: id,
             speed,
             serving_share: 1.0 - LEAST_FOR_COMPUTING,
@@ -140,15 +164,24 @@ impl Machine {
     /// Returns the machine that takes its place under the number `id`, if one does.
     pub fn die(&mut self, id: u32) -> Option<Self> {
         self.paused_until = Duration::MAX;
-        let Self { disk, speed, serving_share, .. } = *self;
+        let Self { hardware, disk, speed, serving_share, .. } = *self;
         let beat = Pace::default().beat;
-        self.is_replaced.then(|| Self { id, disk, speed, serving_share, beat, ..Self::default() })
+        self.is_replaced.then(|| Self {
+            id,
+            hardware,
+            disk,
+            speed,
+            serving_share,
+            beat,
+            ..Self::default()
+        })
     }
 
     pub fn hello(&self) -> Hello {
         let (name, disk) = (self.id.to_string(), Mount { id: DiskId(self.disk.into()), run: 0 });
-        let (address, version, memory_budget) = (name.clone(), String::new(), Bytes::mib(2900));
-        Hello { name, address, version, slots: 1, memory_budget, disk, zone: None }
+        let (address, version, slots) = (name.clone(), String::new(), self.hardware.slots);
+        let memory_budget = Bytes::mib(2900 * u64::from(slots));
+        Hello { name, address, version, slots, memory_budget, disk, zone: None }
     }
 
     pub fn obey(&mut self, order: Order) {
@@ -164,7 +197,7 @@ impl Machine {
                     self.queries.entry(query).or_default().inputs.moves.get_or_insert_default();
                 moves.into_iter().for_each(|moved| known.add(moved));
                 for it in self.attempts.iter_mut().filter(|it| it.id.0 == query) {
-                    let calls = it.fetch.follow(known).into_iter();
+                    let calls = it.fetch.follow(known, self.hardware.call).into_iter();
                     self.dropped.extend(calls.map(|(holder, call)| (holder, it.id, call)));
                 }
             }
@@ -194,13 +227,18 @@ impl Machine {
         let Some(case) = case else { return self.cancelled.push(attempt) };
         let open = self.queries.entry(task.query).or_default();
         open.precedence = Precedence::new(task.due);
-        let Price { computing, receiving, mut requests, finished } =
-            price(&task, case, &mut open.inputs, self.id as usize, self.disk as usize);
+        let numbers = (self.id as usize, self.disk as usize);
+        let Price { computing, receiving, mut requests, finished, stored_rows, remote_rows } =
+            price(&task, case, &mut open.inputs, self.hardware, numbers);
+        self.meter.stored_rows += stored_rows;
+        self.meter.remote_rows += remote_rows;
+        let (useful_work, scanned) = (computing, Bytes(stored_rows as u64 * ROW_BYTES));
+        let attempt = Attempt { useful_work, scanned, ..attempt };
         let first = task.attempt.0 as usize * 7919;
         requests.sort_by_key(|it| (it.holder + first).wrapping_mul(0x9E37_79B9_7F4A_7C15));
         let work = computing + receiving * self.peers.cost_factor(requests.len());
         let (mut fetch, waits_since) = (Fetch::new(requests, now), now);
-        open.inputs.moves.iter().for_each(|moves| drop(fetch.follow(moves)));
+        open.inputs.moves.iter().for_each(|moves| drop(fetch.follow(moves, self.hardware.call)));
         self.attempts.push(Attempt { work, fetch, waits_since, finished, ..attempt });
     }
 
@@ -208,16 +246,20 @@ impl Machine {
     fn serve(&mut self, time: f64, speed: f64, answered: &mut Vec<Call>) -> f64 {
         let factor = self.peers.cost_factor(0);
         let mut left = time / factor;
+        let (a_core, mut callers) = (left / f64::from(self.hardware.slots), self.serving.len());
         while left > 0.0
+            && callers > 0
             && let Some(mut call) = self.serving.pop_front()
         {
-            let turn = call.left.min(left);
+            callers -= 1;
+            let turn = call.left.min(left).min(a_core);
             (call.left, left) = (call.left - turn, left - turn);
             let traffic = self.traffic.entry(call.attempt.0).or_default();
-            traffic.cpu += on_the_clock(turn * factor, speed);
+            traffic.cpu += on_the_clock(turn * factor * self.hardware.serving_seen, speed);
             call.page += call.rows * turn / call.work;
             if call.left <= 0.0 || call.page >= PAGE_ROWS {
                 traffic.sent += call.bytes();
+                self.meter.sent += call.bytes();
                 answered.push(call);
                 call.page = 0.0;
             }
@@ -268,13 +310,21 @@ impl Machine {
             let is_patient = now < it.waits_since + LONGEST_WAIT_FOR_A_TURN;
             self.queries.get(&it.id.0).filter(|_| is_patient).map(|it| it.precedence.rank())
         };
-        let Some(attempt) = able.min_by_key(|it| (rank(it), it.waits_since)) else { return };
-        attempt.done += time;
-        attempt.cpu += on_the_clock(time, speed);
-        attempt.finished.counts.busy += STEP;
-        if let Some(open) = self.queries.get_mut(&attempt.id.0) {
-            open.precedence.charge(STEP, 1);
-            attempt.waits_since = now;
+        let Hardware { slots, step, .. } = self.hardware;
+        let mut able: Vec<_> = able.collect();
+        if able.len() > slots as usize {
+            able.sort_by_cached_key(|it| (rank(it), it.waits_since));
+            able.truncate(slots as usize);
+        }
+        let time = (time / able.len() as f64).min(speed * step.as_nanos() as f64);
+        for attempt in able {
+            attempt.done += time;
+            attempt.cpu += on_the_clock(time, speed);
+            attempt.finished.counts.busy += step;
+            if let Some(open) = self.queries.get_mut(&attempt.id.0) {
+                open.precedence.charge(step, slots);
+                attempt.waits_since = now;
+            }
         }
     }
 
@@ -284,11 +334,18 @@ impl Machine {
         let finished = self.attempts.extract_if(.., |it| it.has_finished()).map(|it| (it, true));
         for (it, has_finished) in cancelled.chain(finished) {
             let (query, attempt) = it.id;
+            if has_finished {
+                self.meter.useful_work += it.useful_work;
+            }
+            if has_finished && it.scanned.0 > 0 {
+                self.meter.scanned_until = now;
+            }
             let usage = Box::new(it.usage(self.traffic.remove(&query).unwrap_or_default()));
             let outcome = if has_finished { Ok(it.finished) } else { Err(Failure::Cancelled) };
             send(Report::Ended { query, attempt, outcome, usage });
         }
-        if (now.as_millis() as u32 + self.id).is_multiple_of(self.beat.as_millis() as u32) {
+        let since_beat = (now.as_millis() + u128::from(self.id)) % self.beat.as_millis();
+        if since_beat < self.hardware.step.as_millis() {
             self.peers.forget_old(now);
             send(Report::Heartbeat(Self::heartbeat(&self.attempts, &mut self.traffic, now)));
         }
@@ -339,8 +396,9 @@ impl Attempt {
     /// All of its time is put down to its first step.
     fn usage(&self, traffic: TrafficUsage) -> Usage {
         let steps = vec![StepUsage { time: self.cpu, cpu: self.cpu, ..StepUsage::default() }];
-        let used =
-            AttemptUsage { steps, busy: self.finished.counts.busy, ..AttemptUsage::default() };
+        let scanned = Bytes((self.scanned.0 as f64 * (self.done / self.work).min(1.0)) as u64);
+        let busy = self.finished.counts.busy;
+        let used = AttemptUsage { steps, busy, scanned, ..AttemptUsage::default() };
         Usage { attempts: vec![(self.id.1, self.stage, used)], traffic, ..Usage::default() }
     }
 
@@ -350,9 +408,11 @@ impl Attempt {
         let joins = all.joins.iter().map(|join| JoinCounts {
             probed: Rows(part(join.probed.0)),
             yielded: Rows(part(join.yielded.0)),
+            fetched: Rows(part(join.fetched.0)),
             ..*join
         });
         let (source, shuffled) = (Rows(part(all.source.0)), Bytes(part(all.shuffled.0)));
-        Counts { source, shuffled, joins: joins.collect(), ..Counts::default() }
+        let scanned = Rows(part(all.scanned.0));
+        Counts { scanned, source, shuffled, joins: joins.collect(), ..Counts::default() }
     }
 }

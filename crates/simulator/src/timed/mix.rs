@@ -13,11 +13,12 @@ use pivotwell_protocol::{
 use rand::RngExt;
 
 use super::Setup;
+use super::in_order::TablesInOrder;
 use crate::Random;
 
 pub const ROW_BYTES: u64 = 16;
-const ROW_GROUP: u64 = 262_144;
-const LARGEST_FILE: u64 = 12 * ROW_GROUP;
+pub const ROW_GROUP: u64 = 262_144;
+pub const LARGEST_FILE: u64 = 12 * ROW_GROUP;
 /// A file's second copy is on one of so many disks after the first.
 const NEIGHBOURS: u32 = 8;
 /// In a skewed join, the last of so many parts of the largest table has only the hot key.
@@ -42,7 +43,17 @@ pub enum Kind {
     Report,
     /// The largest table as a large load lays it out, in stripes, against a broadcast.
     Striped,
+    /// The two largest tables in stripes and in the order of their key, joined in place.
+    InPlace,
+    /// The same, of one month in 24. Recent months are asked for the most.
+    Month,
+    /// One row group of that table, and a small table.
+    Parcel,
 }
+
+/// With about the weights of `benchmarks/freight/peak_hour.toml`, on tables as a large load lays them out.
+pub const PEAK_HOUR_IN_STRIPES: [(Kind, u32); 3] =
+    [(Kind::Parcel, 720), (Kind::Month, 200), (Kind::InPlace, 80)];
 
 pub const PEAK_HOUR: [(Kind, u32); 5] = [
     (Kind::Lookup, 860),
@@ -66,6 +77,11 @@ pub struct Case {
 }
 
 impl Case {
+    fn new(kind: Kind, passing: Vec<f64>, query: &Query) -> Self {
+        let domains = query.columns.iter().filter_map(|column| column.distinct).collect();
+        Self { kind, passing, domains, first_hot_file: None, hot_rows: BTreeMap::new() }
+    }
+
     /// The share of the rows in these pieces of `table` that have the hot key.
     pub fn hot_share(&self, table: TableId, pieces: &[Piece]) -> f64 {
         let Some(first) = self.first_hot_file.filter(|_| table == TableId(0)) else { return 0.0 };
@@ -88,6 +104,9 @@ pub struct Tables {
     shipments: Vec<ListedFile>,
     customers: Vec<ListedFile>,
     depots: Vec<ListedFile>,
+    setup: Setup,
+    /// Made when they are first asked for.
+    in_order: Option<TablesInOrder>,
 }
 
 impl Tables {
@@ -100,10 +119,15 @@ impl Tables {
             shipments: store(all / 3),
             customers: store(all / 30_000),
             depots: store(1000),
+            setup,
+            in_order: None,
         }
     }
 
-    pub fn draw(&self, kind: Kind, random: &mut Random) -> (Case, Query) {
+    pub fn draw(&mut self, kind: Kind, random: &mut Random) -> (Case, Query) {
+        if matches!(kind, Kind::InPlace | Kind::Month | Kind::Parcel) {
+            return self.draw_in_order(kind, random);
+        }
         let mut found = [self.scans[random.random_range(0..self.scans.len())].clone()];
         found[0].row_groups.truncate(1);
         let repeated = |files: &[ListedFile]| -> Vec<_> {
@@ -119,14 +143,27 @@ impl Tables {
             Kind::History => &[(&self.scans, 1.0), (&self.shipments, 1e-4), (&self.depots, 1.0)],
             Kind::Star => &[(&self.scans, 1.0), (&self.customers, 1.0), (&self.depots, 1.0)],
             Kind::Join | Kind::LateSkew => &[(&self.scans, 1.0), (&self.shipments, 1.0)],
+            Kind::InPlace | Kind::Month | Kind::Parcel => unreachable!("they are drawn above"),
         };
-        let query = counted_star(tables);
-        let domains = query.columns.iter().filter_map(|column| column.distinct).collect();
+        let query = counted_star_of(tables.iter().map(|it| (table_of(it.0), it.1)).collect());
         let passing = tables.iter().map(|table| table.1).collect();
         let first_hot = &self.scans[self.scans.len() - self.scans.len().div_ceil(HOT_PART)];
         let stored = first_hot.file.stored.as_ref().filter(|_| kind == Kind::LateSkew);
         let first_hot_file = stored.map(|it| it.id.part);
-        (Case { kind, passing, domains, first_hot_file, hot_rows: BTreeMap::new() }, query)
+        (Case { first_hot_file, ..Case::new(kind, passing, &query) }, query)
+    }
+
+    fn draw_in_order(&mut self, kind: Kind, random: &mut Random) -> (Case, Query) {
+        let tables = self.in_order.get_or_insert_with(|| TablesInOrder::new(self.setup));
+        let passing = if kind == Kind::Parcel { 1e-4 } else { 1.0 };
+        let query = match kind {
+            Kind::Parcel => counted_star_of(vec![
+                (tables.one_row_group(random), passing),
+                (table_of(&self.depots), 1.0),
+            ]),
+            _ => tables.draw(kind, random),
+        };
+        (Case::new(kind, vec![passing, 1.0], &query), query)
     }
 }
 
@@ -134,7 +171,7 @@ fn store(rows: u64, workers: u32, random: &mut Random) -> Vec<ListedFile> {
     let each = rows.div_ceil(2 * u64::from(workers)).clamp(ROW_GROUP, LARGEST_FILE);
     let files = (random.random_range(0..workers)..).zip(cut(rows, each)).map(|(number, rows)| {
         let second = number + random.random_range(1..=NEIGHBOURS.min(workers - 1));
-        stored_file(number, rows, [number % workers, second % workers])
+        stored_file(number.into(), rows, [number % workers, second % workers])
     });
     files.collect()
 }
@@ -144,44 +181,48 @@ fn store_in_stripes(Setup { workers, rows_a_worker, .. }: Setup) -> Vec<ListedFi
     for stripe in 0..laps * workers {
         let second = stripe + 1 + stripe / workers % pivotwell_protocol::NEIGHBOURS as u32;
         for rows in cut(rows_a_worker / u64::from(laps), LARGEST_FILE) {
-            files.push(stored_file(files.len() as u32, rows, [stripe % workers, second % workers]));
+            files.push(stored_file(files.len() as u64, rows, [stripe % workers, second % workers]));
         }
     }
     files
 }
 
-fn stored_file(number: u32, rows: u64, disks: [u32; 2]) -> ListedFile {
+pub fn stored_file(part: u64, rows: u64, disks: [u32; 2]) -> ListedFile {
     let holder = |id: u32| Arc::new(Holder { disk: DiskId(id.into()), ..Holder::default() });
-    let id = FileId { part: number.into(), ..FileId::default() };
+    let id = FileId { part, ..FileId::default() };
     let stored = Some(Stored { id, holders: disks.map(holder).into(), ..Stored::default() });
     let groups = cut(rows, ROW_GROUP).map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES)));
-    let file = Arc::new(File { stored, ..File::default() });
+    let file = Arc::new(File { stored, size: Bytes(rows * ROW_BYTES), ..File::default() });
     ListedFile { file, row_groups: groups.collect(), zones: Arc::default() }
 }
 
-fn cut(rows: u64, each: u64) -> impl Iterator<Item = u64> {
+pub fn cut(rows: u64, each: u64) -> impl Iterator<Item = u64> {
     (0..rows).step_by(each as usize).map(move |at| each.min(rows - at))
 }
 
-/// Joins the first table to each of the others on their unique keys, and makes one row of it all.
-fn counted_star(tables: &[(&[ListedFile], f64)]) -> Query {
-    let listed = tables.iter().map(|&(files, _)| Table {
+pub fn table_of(files: &[ListedFile]) -> Table {
+    Table {
         name: "table".into(),
         sorted_by: None,
         catalog_rows: files.iter().flat_map(|file| &file.row_groups).map(|group| group.0).sum(),
         files: TableSnapshot::of_listing(files),
-    });
-    let listed: Vec<_> = listed.collect();
+    }
+}
+
+/// Joins the first table to each of the others on their unique keys, and makes one row of it all. Each
+/// comes with the share of its rows that pass.
+pub fn counted_star_of(tables: Vec<(Table, f64)>) -> Query {
+    let (listed, passing): (Vec<_>, Vec<_>) = tables.into_iter().unzip();
     let key = |table: &Table| {
         let distinct = Some(table.catalog_rows.0 as f64);
         Column { width: ROW_BYTES as f64, distinct, ..Column::default() }
     };
-    let others = tables.len() as u32 - 1;
+    let others = listed.len() as u32 - 1;
     let scan = |table: u32, columns: std::ops::Range<u32>| Relation::Scan {
         table: TableId(table),
         fields: columns.map(ColumnId).enumerate().collect(),
         filters: Vec::new(),
-        selectivity: tables[table as usize].1,
+        selectivity: passing[table as usize],
     };
     let joined = (0..others).fold(scan(0, 0..others), |left, at| {
         let key = Equality { left: ColumnId(at), right: ColumnId(others + at), null_safe: false };

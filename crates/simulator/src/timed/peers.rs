@@ -24,6 +24,10 @@ impl Peers {
         self.count -= self.met_at.iter_mut().filter_map(|it| it.take_if(is_old)).count();
     }
 
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     /// What traffic costs, over its cost with no peers, for a machine that is about to call `more`.
     pub fn cost_factor(&self, more: usize) -> f64 {
         1.0 + self.count.max(more) as f64 / DOUBLING_PEERS

@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, BUCKET_BITS, Blocks, BroadcastId, Bytes, Counts, ExchangeId, Finished, HotBucket,
-    JoinCounts, Layout, Manifest, Moves, Operator, Output, Piece, Rows, Selection, Size, Source,
-    Step, Task,
+    ALL_BUCKETS, BUCKET_BITS, Blocks, BroadcastId, Bytes, Counts, ExchangeId, FileRows, Finished,
+    HotBucket, JoinCounts, JoinId, Layout, Manifest, Moves, Operator, Output, Piece, Rows,
+    Selection, Size, Source, Step, Task,
 };
 
+use super::Hardware;
 use super::fetch::Request;
+use super::in_order::rows_matching;
 use super::mix::{Case, ROW_BYTES};
 
 const TASK: f64 = 2e6;
-pub const CALL: f64 = 0.2e6;
 /// For each row.
 const SCAN: f64 = 40.0;
 const JOIN: f64 = 20.0;
@@ -40,24 +41,52 @@ pub struct Price {
     pub receiving: f64,
     pub requests: Vec<Request>,
     pub finished: Finished,
+    /// The rows of stored files that it reads, and those of them that another machine sends.
+    pub stored_rows: f64,
+    pub remote_rows: f64,
 }
 
-pub fn price(task: &Task, case: &mut Case, inputs: &mut Inputs, own: usize, disk: usize) -> Price {
-    let mut pricing =
-        Pricing { case, inputs, own, disk, work: TASK, hot_rows: 0.0, requests: BTreeMap::new() };
+/// `own` and `disk` are the numbers of the machine that runs `task`, and of its disk.
+pub fn price(
+    task: &Task,
+    case: &mut Case,
+    inputs: &mut Inputs,
+    hardware: Hardware,
+    (own, disk): (usize, usize),
+) -> Price {
+    let (work, hot_rows, stored_rows, remote_rows, requests) = Default::default();
+    let mut pricing = Pricing {
+        case,
+        inputs,
+        hardware,
+        own,
+        disk,
+        work,
+        hot_rows,
+        stored_rows,
+        remote_rows,
+        requests,
+    };
     let finished = pricing.price(task);
-    let requests: Vec<_> = pricing.requests.into_values().collect();
-    let receiving = requests.iter().map(|request| CALL + request.rows_sent * MOVE).sum();
-    Price { computing: pricing.work, receiving, requests, finished }
+    let Pricing { work, stored_rows, remote_rows, requests, .. } = pricing;
+    let Hardware { call, row_cost, .. } = hardware;
+    let priced = |it: Request| Request { work: call + it.work * row_cost, ..it };
+    let requests: Vec<_> = requests.into_values().map(priced).collect();
+    let receiving = requests.iter().map(|it| call + it.rows_sent * MOVE * row_cost).sum();
+    let computing = TASK + work * row_cost;
+    Price { computing, receiving, requests, finished, stored_rows, remote_rows }
 }
 
 /// Adds up what a task costs its own machine, and each holder.
 struct Pricing<'a> {
     case: &'a mut Case,
     inputs: &'a mut Inputs,
+    hardware: Hardware,
     own: usize,
     disk: usize,
     work: f64,
+    stored_rows: f64,
+    remote_rows: f64,
     /// Of the rows that have been read, those with the hot key.
     hot_rows: f64,
     requests: BTreeMap<usize, Request>,
@@ -66,13 +95,13 @@ struct Pricing<'a> {
 impl Pricing<'_> {
     fn price(&mut self, task: &Task) -> Finished {
         let mut rows: f64 = task.slice.pieces.iter().map(|piece| self.read_piece(piece)).sum();
-        let mut shuffled = rows;
+        let (mut shuffled, scanned) = (rows, Rows(self.stored_rows as u64));
         let mut hot_share = self.hot_rows / rows.max(1.0);
         if let Source::Scan(scan) = &task.fragment.source {
             (rows, shuffled) = (rows * self.case.passing[scan.table.index()], 0.0);
             hot_share = self.case.hot_share(scan.table, &task.slice.pieces);
         }
-        let mut counts = Counts { source: Rows(rows.ceil() as u64), ..Counts::default() };
+        let mut counts = Counts { scanned, source: Rows(rows.ceil() as u64), ..Counts::default() };
         for step in &task.fragment.steps {
             match step {
                 Step::Join(join) => {
@@ -88,13 +117,17 @@ impl Pricing<'_> {
                     }
                     self.work += rows * JOIN;
                     let probed = Rows(rows as u64);
-                    rows *= join.build.size.rows.0 as f64
-                        / self.case.domains[join.keys[0].build.index()];
+                    let fetched = Rows(self.read_in_place(task, join.id) as u64);
+                    if join.build.in_place.is_none() {
+                        rows *= join.build.size.rows.0 as f64
+                            / self.case.domains[join.keys[0].build.index()];
+                    }
                     let yielded = Rows(rows as u64);
                     counts.joins.push(JoinCounts {
                         join: join.id,
                         probed,
                         yielded,
+                        fetched,
                         ..JoinCounts::default()
                     });
                 }
@@ -129,18 +162,39 @@ impl Pricing<'_> {
     }
 
     fn read_piece(&mut self, piece: &Piece) -> f64 {
-        let part = match piece {
-            Piece::Blocks(blocks) => return self.read(blocks, None),
-            Piece::Rows(part) => part,
-        };
-        let rows = (part.rows.end - part.rows.start) as f64;
+        match piece {
+            Piece::Blocks(blocks) => self.read(blocks, None),
+            Piece::Rows(part) => self.read_stored(part, (part.rows.end - part.rows.start) as f64),
+        }
+    }
+
+    /// Returns how many rows of its build table `join` reads, if it is in place.
+    fn read_in_place(&mut self, task: &Task, join: JoinId) -> f64 {
+        let files = task.build_files.iter().filter(|it| it.join == join);
+        let each = files.flat_map(|it| &it.pieces).map(|(_, build)| {
+            let matching = task.slice.pieces.iter().map(|piece| match piece {
+                Piece::Rows(probe) => rows_matching(probe, build),
+                Piece::Blocks(_) => 0,
+            });
+            self.read_stored(build, matching.sum::<u64>() as f64)
+        });
+        let rows = each.sum();
+        self.work += rows * JOIN;
+        rows
+    }
+
+    fn read_stored(&mut self, part: &FileRows, rows: f64) -> f64 {
         self.work += rows * SCAN;
+        self.stored_rows += rows;
         let holders = part.file.stored.iter().flat_map(|it| &it.holders);
         let holders = holders.map(|holder| holder.disk.0 as usize);
         if let Some(first) = holders.min_by_key(|&holder| holder != self.disk)
             && first != self.disk
+            && rows > 0.0
         {
-            self.fetch(Request { holder: first, rows_sent: rows, ..Request::default() });
+            self.remote_rows += rows;
+            let sending = SCAN * self.hardware.sending_over_scanning;
+            self.fetch(Request { holder: first, rows_sent: rows, ..Request::default() }, sending);
         }
         rows
     }
@@ -170,26 +224,27 @@ impl Pricing<'_> {
         let rows = requests.iter().map(|request| request.rows_sent).sum();
         for (holder, request) in manifest.holders.iter().zip(requests) {
             if !request.outputs.is_empty() {
-                self.fetch(match parent {
+                let request = match parent {
                     // Like the holder of a stored file, a parent that does not answer is passed over.
                     Some(holder) => Request { holder, outputs: Vec::new(), ..request },
                     None => Request { holder: holder.parse().unwrap_or(self.own), ..request },
-                });
+                };
+                self.fetch(request, MOVE / 2.0);
             }
         }
         self.work += rows * JOIN;
         rows
     }
 
-    /// All that a task reads from one holder is one call.
-    fn fetch(&mut self, more: Request) {
+    /// All that a task reads from one holder is one call. It costs the holder `sending` for each row.
+    fn fetch(&mut self, more: Request, sending: f64) {
         if more.holder == self.own {
             self.work += more.work;
             return;
         }
-        let first = Request { holder: more.holder, work: CALL, ..Request::default() };
+        let first = Request { holder: more.holder, ..Request::default() };
         let request = self.requests.entry(more.holder).or_insert(first);
-        request.work += more.work + more.rows_sent * MOVE / 2.0;
+        request.work += more.work + more.rows_sent * sending;
         request.rows_sent += more.rows_sent;
         request.outputs.extend(more.outputs);
     }

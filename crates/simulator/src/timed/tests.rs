@@ -92,7 +92,7 @@ fn readers_report_a_holder_that_has_become_slow_after_its_scans() {
     cluster.machines[5].speed = 0.02;
     let mut reported = std::collections::BTreeSet::new();
     for _ in 0..5000 {
-        cluster.now += STEP;
+        cluster.now += cluster.hardware.step;
         let Cluster { machines, now, random, events, .. } = &mut cluster;
         machine::step_all(machines, *now, random, events);
     }
