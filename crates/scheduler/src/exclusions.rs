@@ -27,7 +27,9 @@ pub struct Exclusions {
     /// How long each worker's latest exclusion was.
     lengths: BTreeMap<WorkerId, Duration>,
     commits: u64,
-    /// Workers that were found slow, and until when they are the query's last resort.
+    /// Workers that are avoided, and until when they are the query's last resort.
+    avoided: BTreeMap<WorkerId, Duration>,
+    /// The same of those that have lost a race by far, but not for the files that they hold.
     slow: BTreeMap<WorkerId, Duration>,
     /// Every worker has been excluded once, so the trouble may well be the query's own.
     has_excluded_all: bool,
@@ -37,9 +39,14 @@ pub struct Exclusions {
 }
 
 impl Exclusions {
-    /// Whether `worker` is neither excluded nor slow.
+    /// Whether `worker` is neither excluded, avoided nor slow.
     pub fn favours(&self, worker: WorkerId, now: Duration) -> bool {
-        !self.is_excluded(worker) && self.slow.get(&worker).is_none_or(|&until| until <= now)
+        self.allows(worker, now) && self.slow.get(&worker).is_none_or(|&until| until <= now)
+    }
+
+    /// Whether `worker` is neither excluded nor avoided.
+    pub fn allows(&self, worker: WorkerId, now: Duration) -> bool {
+        !self.is_excluded(worker) && self.avoided.get(&worker).is_none_or(|&until| until <= now)
     }
 
     pub fn is_excluded(&self, worker: WorkerId) -> bool {
@@ -129,7 +136,7 @@ impl Exclusions {
 
     /// Makes `worker` the query's last resort for a while.
     pub fn avoid(&mut self, worker: WorkerId, until: Duration) {
-        let known = self.slow.entry(worker).or_default();
+        let known = self.avoided.entry(worker).or_default();
         *known = until.max(*known);
     }
 
@@ -145,7 +152,8 @@ impl Exclusions {
     pub fn compare(&mut self, winner: &Attempt, loser: &Attempt, now: Duration) {
         let (won_in, lost_in) = (now - winner.started_at, now - loser.started_at);
         if lost_in > won_in * SLOW_FACTOR {
-            self.avoid(loser.worker, now + lost_in * SLOW_FACTOR.pow(2));
+            let known = self.slow.entry(loser.worker).or_default();
+            *known = (now + lost_in * SLOW_FACTOR.pow(2)).max(*known);
         }
     }
 }

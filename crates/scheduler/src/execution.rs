@@ -241,12 +241,16 @@ impl QueryExecution {
     /// Takes what a worker has used, also for attempts that have failed or were dismissed.
     pub fn used(&mut self, cx: &mut Context<'_>, worker: WorkerId, usage: Usage) {
         for &(_, stage, ref attempt) in &usage.attempts {
+            if let Some(locality) = self.ledger.locality_mut(stage) {
+                locality.note_bytes_read(attempt.scanned);
+            }
             for &(join, bytes) in &attempt.spilled_joins {
                 if self.planner.is_new_spill(stage, join) {
                     self.enter(cx, &Entry::Spilled { stage, join, bytes });
                 }
             }
         }
+        cx.workers.serve_credits.note_traffic(worker, &usage.traffic, cx.now);
         self.trace.expenses.used(cx.now, worker, usage);
     }
 
@@ -409,9 +413,14 @@ impl QueryExecution {
 
     /// Takes the counts of a running attempt, from its worker's heartbeat.
     pub fn progress(&mut self, cx: &mut Context<'_>, id: AttemptId, counts: &Counts) {
-        let Some(Attempt { stage, slice, .. }) = self.ledger.note_progress(id, counts) else {
+        let Some(attempt @ Attempt { stage, slice, .. }) = self.ledger.note_progress(id, counts)
+        else {
             return;
         };
+        let rows = self.ledger.stage(stage).stage.slices[slice].positions.len().max(1);
+        if let Some(locality) = self.ledger.locality_mut(stage) {
+            locality.note_share(&attempt, counts.scanned.0 as f64 / rows as f64, cx.now);
+        }
         let is_followed =
             self.ledger.stage(stage).is_planned() && matches!(self.state, QueryState::Executing(_));
         if is_followed && self.planner.is_news(stage, slice, counts) {

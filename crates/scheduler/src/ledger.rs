@@ -38,7 +38,6 @@ use crate::journal::Commit;
 use crate::locality::Locality;
 
 use crate::stragglers::Timing;
-use crate::workers::Worker;
 
 /// The holder of an output that a takeover has replayed, until a worker claims it.
 pub const NOBODY: WorkerId = WorkerId(u32::MAX);
@@ -257,7 +256,7 @@ impl Ledger {
             slices: stage.slices.iter().map(|planned| SliceEntry::new(planned, mean)).collect(),
             mean_rows: mean,
             waiting: (0..stage.slices.len()).collect(),
-            locality: Locality::of(&stage),
+            locality: Locality::default(),
             timing: Timing::default(),
             committed_on: BTreeSet::new(),
             not_before: Duration::ZERO,
@@ -265,6 +264,7 @@ impl Ledger {
             copying: None,
             stage,
         };
+        entry.locality.extend(&entry.stage, &entry.slices, 0..entry.slices.len());
         self.reserve_places(&mut entry);
         self.wanting.insert(entry.stage.id);
         self.stages.entry(entry.stage.id).or_insert(entry);
@@ -365,9 +365,9 @@ impl Ledger {
         self.stages.entry(stage).and_modify(|it| it.locality.assign_stripes(&it.stage, workers));
     }
 
-    /// Notes, for the stage's locality, that a slice is about to start `on` this worker.
-    pub fn note_start(&mut self, stage: StageId, slice: usize, on: &Worker, now: Duration) {
-        self.stages.entry(stage).and_modify(|entry| entry.locality.note_start(slice, on, now));
+    /// Nothing that is noted there decides an answer.
+    pub fn locality_mut(&mut self, stage: StageId) -> Option<&mut Locality> {
+        Some(&mut self.stages.get_mut(&stage)?.locality)
     }
 
     /// Notes how much a running attempt has read. Returns the attempt, if it may still commit.
@@ -401,7 +401,7 @@ impl Ledger {
         if matches!(state, SliceState::Committed { .. } | SliceState::Retired) {
             self.second_sources.remove(&(stage, slice));
         }
-        entry.locality.set_waiting(slice, state == SliceState::Waiting);
+        entry.locality.set_state(slice, &state);
         if state == SliceState::Waiting {
             entry.waiting.insert(slice)
         } else {
@@ -455,6 +455,7 @@ impl Ledger {
     /// Gives up an attempt. Its slice waits again, unless another attempt is running it.
     pub fn withdraw(&mut self, id: AttemptId) -> Option<Attempt> {
         let attempt = self.attempts.remove(&id)?;
+        self.stages.get_mut(&attempt.stage)?.locality.note_withdrawal(&attempt);
         let attempts = self.running_mut(&attempt)?;
         attempts.retain(|&other| other != id);
         if attempts.is_empty() {

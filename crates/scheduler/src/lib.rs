@@ -25,6 +25,7 @@ mod restarts;
 mod ring;
 mod scan_task;
 mod scheduler;
+mod serve_credit;
 mod shares;
 mod slow_holders;
 mod stall_streak;

@@ -1,10 +1,14 @@
-//! Runs scans of stored files where the files are, and elsewhere when those workers are slow.
+//! Runs scans of stored files where the files are.
 //!
 //! Any worker can read any file, so this changes only how many bytes cross the network. But a file
-//! that is read from afar costs its holder much of what scanning it would. So a slow holder's files
-//! are scanned by their other holders from the start, and not by everybody at the end.
+//! that is read from afar can cost its holder more than scanning it would. So each waiting slice is
+//! *owned* by one of its holders, at first by the one with the first copy. [`balance`] changes the owners
+//! so that all end together, going by their [`progress`], and [`choice`] hands the slices out.
 
+mod balance;
 mod candidates;
+mod choice;
+mod progress;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,69 +16,94 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Stage, StageScan};
-use pivotwell_protocol::{DiskId, WorkerId};
+use pivotwell_protocol::{Bytes, DiskId, WorkerId};
 
 use self::candidates::Candidates;
-use crate::context::Context;
-use crate::ledger::{Attempt, Ledger, SliceState, StageEntry};
+pub use self::progress::Outlook;
+use self::progress::Progress;
+use crate::ledger::{Attempt, Ledger, SliceEntry, SliceState};
+use crate::serve_credit::Loan;
 use crate::workers::{Worker, Workers};
 
 /// How far down a stage's waiting slices to look for one whose input a free worker holds.
 pub const LOOKAHEAD: usize = 64;
-/// A free worker that has none of a stage's files is given a slice once no holder has taken one for
-/// this long.
-const LOCALITY_TIMEOUT: Duration = Duration::from_millis(30);
-/// So many of a stage's slices are the planner's first sample, and are not put off for balance.
-const SAMPLE: usize = 16;
-/// A worker puts its own slices off for a holder who has more than this many more. Less is chance.
-const FAR_BEHIND: u32 = 2;
 /// The holders of so many of its files tell where a slice lies.
 const FILES_ASKED: u64 = 3;
-/// A long scan keeps so many slices waiting for each worker. While a worker is idle for want of one
-/// that it holds, it is cut further, up to the second number.
-const SLICES_AHEAD: usize = 3;
-const MOST_SLICES_AHEAD: usize = 32;
+/// No slice is taken to need less than so many seconds.
+const LEAST_PACE: f64 = 1e-4;
 
 /// What to do next for a stage that has slices waiting.
 pub enum Choice {
     Run(usize, WorkerId),
+    /// On a worker that has none of its files.
+    RunFromAfar(usize, WorkerId, Loan),
     CutMore,
+    /// Some worker has room, but the slices are better left to their holders.
+    AwaitHolder,
+    /// With what [`Locality::balance`] needs.
+    Balance(Vec<Option<Outlook>>),
 }
 
 /// Where the slices of one stage lie.
 #[derive(Debug, Default)]
 pub struct Locality {
-    /// For each slice, the disks that have most of its rows, its first choice first.
-    disks: Vec<Vec<DiskId>>,
-    /// A disk, its place among a waiting slice's choices, and that slice.
-    waiting: BTreeSet<(DiskId, usize, usize)>,
-    /// For each disk, how many waiting slices have it as their first choice.
-    backlog: BTreeMap<DiskId, u32>,
-    /// The same, in the order of those counts.
-    by_backlog: BTreeSet<(u32, DiskId)>,
+    /// Empty if no slice has a holder.
+    slices: Vec<HeldSlice>,
+    holders: Vec<Holder>,
+    by_disk: BTreeMap<DiskId, usize>,
     candidates: RefCell<Candidates>,
-    taken_at: Option<Duration>,
+    balanced_at: Option<Duration>,
+    /// A slice has begun, or begun to wait, since then.
+    has_changed: bool,
+    /// The holders that then owned slices, those that would end last first.
+    latest: Vec<usize>,
+    began_at: Option<Duration>,
+    /// How many slices are running.
+    running: usize,
+    /// Of the slices that holders have committed: their slot time, and their weights. Those of a slow
+    /// worker count for more.
+    slot_time: f64,
+    weight: f64,
+    /// What all attempts have read of stored files, and the rows of the slices that have committed.
+    bytes_read: Bytes,
+    rows_read: f64,
     /// The disks are where the slices of a load should be written, and hold none of their input.
     is_load: bool,
 }
 
-impl Locality {
-    /// All slices are waiting.
-    pub fn of(stage: &Stage) -> Self {
-        let mut locality = Self::default();
-        locality.extend(stage, 0..stage.slices.len());
-        locality
-    }
+#[derive(Debug, Default)]
+struct HeldSlice {
+    /// Those that have most of its rows, its first choice first.
+    holders: Vec<usize>,
+    weight: f64,
+    /// Set while it waits, if it has a holder.
+    owner: Option<usize>,
+    is_running: bool,
+}
 
-    /// The stage's last `slices` are new, and waiting.
-    pub fn extend(&mut self, stage: &Stage, slices: Range<usize>) {
+#[derive(Debug, Default)]
+struct Holder {
+    disk: DiskId,
+    /// The waiting slices that it has a copy of, those of them that it owns, and their weight.
+    held: BTreeSet<usize>,
+    owned: BTreeSet<usize>,
+    owned_weight: f64,
+    progress: Progress,
+    /// Of the last worker that began a slice on it.
+    slowness: f64,
+    /// When a stranger last took one of its slices.
+    lent_at: Duration,
+}
+
+impl Locality {
+    /// The stage's last slices are `added`, and waiting. `entries` are those of all its slices.
+    pub fn extend(&mut self, stage: &Stage, entries: &[SliceEntry], added: Range<usize>) {
         let Some(scan) = &stage.scan else { return };
-        let disks = stage.slices[slices.clone()].iter().map(|planned| disks_of(scan, planned));
+        let disks = stage.slices[added.clone()].iter().map(|planned| disks_of(scan, planned));
         let disks: Vec<_> = disks.collect();
         if self.matters() || !disks.iter().all(Vec::is_empty) {
-            self.disks.resize(slices.start, Vec::new());
-            self.disks.extend(disks);
-            slices.for_each(|slice| self.set_waiting(slice, true));
+            self.slices.resize_with(added.start, HeldSlice::default);
+            added.zip(disks).for_each(|(at, disks)| self.add_slice(disks, entries[at].weight));
         }
     }
 
@@ -83,145 +112,159 @@ impl Locality {
         let is_due = |scan: &&StageScan| !scan.stripes.is_empty() && !self.matters();
         let Some(scan) = stage.scan.as_ref().filter(is_due) else { return };
         let ring = workers.ring_for_load();
-        let disks = scan.stripes.iter().map(|stripe| ring.get(stripe.disk_among(ring.len())));
-        self.disks = disks.map(|disk| Vec::from_iter(disk.copied())).collect();
+        for stripe in scan.stripes.iter() {
+            self.add_slice(Vec::from_iter(ring.get(stripe.disk_among(ring.len())).copied()), 1.0);
+        }
         self.is_load = true;
-        (0..self.disks.len()).for_each(|slice| self.set_waiting(slice, true));
+    }
+
+    fn add_slice(&mut self, disks: Vec<DiskId>, weight: f64) {
+        let holders = disks.into_iter().map(|disk| {
+            *self.by_disk.entry(disk).or_insert_with(|| {
+                self.holders.push(Holder { disk, ..Holder::default() });
+                self.holders.len() - 1
+            })
+        });
+        let slice = HeldSlice { holders: holders.collect(), weight, ..HeldSlice::default() };
+        self.slices.push(slice);
+        self.set_state(self.slices.len() - 1, &SliceState::Waiting);
     }
 
     /// Of a slice of a load: the disk that its files belong on, whichever worker writes them.
     pub fn home_of(&self, slice: usize, workers: &Workers) -> Option<DiskId> {
-        let disk = *self.disks.get(slice).filter(|_| self.is_load)?.first()?;
+        let holder = *self.slices.get(slice).filter(|_| self.is_load)?.holders.first()?;
+        let disk = self.holders[holder].disk;
         workers.with_disk(disk)?.1.takes_work().then_some(disk)
     }
 
     pub fn matters(&self) -> bool {
-        !self.disks.is_empty()
+        !self.slices.is_empty()
     }
 
-    pub fn set_waiting(&mut self, slice: usize, waiting: bool) {
-        for (choice, &disk) in self.disks.get(slice).into_iter().flatten().enumerate() {
-            let changed = match waiting {
-                true => self.waiting.insert((disk, choice, slice)),
-                false => self.waiting.remove(&(disk, choice, slice)),
-            };
-            if changed && choice == 0 {
-                let backlog = self.backlog.entry(disk).or_default();
-                self.by_backlog.remove(&(*backlog, disk));
-                *backlog = if waiting { *backlog + 1 } else { *backlog - 1 };
-                self.by_backlog.extend((*backlog > 0).then_some((*backlog, disk)));
+    /// Whether a worker that is no holder of `slice` must read it from one that is.
+    pub fn is_held(&self, slice: usize) -> bool {
+        !self.is_load && self.slices.get(slice).is_some_and(|it| !it.holders.is_empty())
+    }
+
+    pub fn set_state(&mut self, slice: usize, state: &SliceState) {
+        let Some(own) = self.slices.get_mut(slice) else { return };
+        let (waits, runs) =
+            (*state == SliceState::Waiting, matches!(state, SliceState::Running { .. }));
+        self.running += usize::from(runs);
+        self.running -= usize::from(std::mem::replace(&mut own.is_running, runs));
+        for &holder in &own.holders {
+            let holder = &mut self.holders[holder];
+            if !runs {
+                holder.progress.forget(slice, None);
             }
-            if changed && waiting {
-                self.candidates.get_mut().add(disk);
+            if !waits {
+                holder.held.remove(&slice);
+            } else if holder.held.insert(slice) {
+                self.candidates.get_mut().add(holder.disk);
+            }
+        }
+        let owner = own.owner.or(own.holders.first().copied()).filter(|_| waits);
+        self.has_changed |= owner != own.owner;
+        self.set_owner(slice, owner);
+    }
+
+    fn set_owner(&mut self, slice: usize, owner: Option<usize>) {
+        let HeldSlice { weight, owner: known, .. } = &mut self.slices[slice];
+        if let Some(before) = std::mem::replace(known, owner).map(|it| &mut self.holders[it]) {
+            before.owned.remove(&slice);
+            before.owned_weight = (before.owned_weight - *weight).max(0.0);
+        }
+        if let Some(now) = owner.map(|it| &mut self.holders[it]) {
+            if now.owned.is_empty() && !now.progress.is_running() {
+                now.progress.waits_since = self.balanced_at.unwrap_or_default();
+                self.candidates.get_mut().add(now.disk);
+            }
+            now.owned.insert(slice);
+            now.owned_weight += *weight;
+        }
+    }
+
+    /// Takes a [`Choice::Balance`].
+    pub fn rebalance(&mut self, outlooks: &[Option<Outlook>], now: Duration) {
+        if self.balanced_at.replace(now).is_none() {
+            self.holders.iter_mut().for_each(|holder| holder.progress.waits_since = now);
+        }
+        self.balance(outlooks);
+        self.has_changed = false;
+    }
+
+    /// To be called before the slice's state changes.
+    pub fn note_start(&mut self, slice: usize, on: (WorkerId, &Worker), now: Duration) {
+        let Some(own) = self.slices.get(slice) else { return };
+        self.began_at.get_or_insert(now);
+        match own.holders.iter().find(|&&it| self.holders[it].disk == on.1.hello.disk.id) {
+            Some(&holder) => {
+                self.holders[holder].slowness = on.1.slowness.factor();
+                self.holders[holder].progress.begin(slice, own.weight, on, now);
+            }
+            None => own.owner.into_iter().for_each(|owner| self.holders[owner].lent_at = now),
+        }
+    }
+
+    /// `attempt` has read this `share` of its rows.
+    pub fn note_share(&mut self, attempt: &Attempt, share: f64, now: Duration) {
+        for &holder in self.slices.get(attempt.slice).into_iter().flat_map(|it| &it.holders) {
+            self.holders[holder].progress.note_share(attempt.slice, attempt.worker, share, now);
+        }
+    }
+
+    pub fn note_bytes_read(&mut self, bytes: Bytes) {
+        self.bytes_read += bytes;
+    }
+
+    /// To be called before the slice's state changes. It had so many `rows`.
+    pub fn note_commit(&mut self, attempt: &Attempt, rows: f64, now: Duration) {
+        let Some(own) = self.slices.get(attempt.slice) else { return };
+        self.rows_read += rows;
+        let usual = self.usual_pace(|| Duration::ZERO, now);
+        for &holder in &own.holders {
+            let Holder { progress, slowness, .. } = &mut self.holders[holder];
+            if let Some(took) = progress.end(attempt.slice, attempt.worker, usual * *slowness, now)
+            {
+                self.slot_time += took;
+                self.weight += own.weight * *slowness;
             }
         }
     }
 
-    pub fn note_start(&mut self, slice: usize, worker: &Worker, now: Duration) {
-        if self.disks.get(slice).is_some_and(|disks| disks.contains(&worker.hello.disk.id)) {
-            self.taken_at = Some(now);
+    pub fn note_withdrawal(&mut self, attempt: &Attempt) {
+        for &holder in self.slices.get(attempt.slice).into_iter().flat_map(|it| &it.holders) {
+            self.holders[holder].progress.forget(attempt.slice, Some(attempt.worker));
         }
     }
 
-    /// Each disk that has a waiting slice, once.
-    fn holders(&self) -> impl Iterator<Item = DiskId> {
-        let next = |&disk: &DiskId| Some(self.waiting.range((disk, usize::MAX, 0)..).next()?.0);
-        std::iter::successors(self.waiting.first().map(|it| it.0), next)
+    /// The seconds that a usual worker takes for a weight of one. Until slices of that much weight have
+    /// committed, it is what was `planned`, or the age of the first attempt if that is more.
+    fn usual_pace(&self, planned: impl Fn() -> Duration, now: Duration) -> f64 {
+        let pace = match self.weight >= 1.0 {
+            true => self.slot_time / self.weight,
+            false => planned().max(now.saturating_sub(self.began_at.unwrap_or(now))).as_secs_f64(),
+        };
+        pace.max(LEAST_PACE)
     }
 
-    /// The next slice of the disk that has the most waiting.
-    fn furthest_behind(&self) -> Option<usize> {
-        let &(_, disk) = self.by_backlog.last()?;
-        Some(self.waiting.range((disk, 0, 0)..).next()?.2)
+    /// About how many bytes of stored files `slice` reads. Until some have been counted, that is all its columns.
+    fn bytes_of(&self, stage: &Stage, slice: usize) -> f64 {
+        let whole = stage.scan.as_ref().map(|scan| scan.table.files().summary());
+        let a_row = match self.rows_read > 0.0 {
+            true => self.bytes_read.0 as f64 / self.rows_read,
+            false => whole.map_or(0.0, |it| it.size.0 as f64 / it.rows.0.max(1) as f64),
+        };
+        a_row * stage.slices[slice].positions.len() as f64
     }
 
-    /// The next of the worker's own slices, or else of the fellow holder who is further behind.
-    fn waiting_on(&self, cx: &Context<'_>, worker: &Worker, in_order: bool) -> Option<usize> {
-        let disk = worker.hello.disk.id;
-        let from = |choice| {
-            let range = self.waiting.range((disk, choice, 0)..=(disk, usize::MAX, 0));
-            range.map(|&(_, choice, slice)| (choice, slice))
-        };
-        let (choice, next) = from(0).next()?;
-        if choice == 0 && (in_order || next < SAMPLE) {
-            return Some(next);
-        }
-        let time_for = |disk, more: u32| {
-            let slices = f64::from(self.backlog.get(&disk).map_or(0, |&it| it) + more);
-            let pace = |it: &Worker| it.slowness.factor() / f64::from(it.hello.slots.max(1));
-            cx.workers.with_disk(disk).map_or(f64::MAX, |(_, it)| slices * pace(it))
-        };
-        let others = from(1).take(LOOKAHEAD).map(|(_, it)| (time_for(self.disks[it][0], 0), it));
-        let own = (choice == 0).then(|| (time_for(disk, FAR_BEHIND), next));
-        Some(own.into_iter().chain(others).min_by(|a, b| b.0.total_cmp(&a.0))?.1)
-    }
-}
-
-impl StageEntry {
-    /// Whether more of a long scan must be cut before a slice starts, so that each worker can likely
-    /// find one of its own files among those that wait. This also keeps one waiting: a stage with none
-    /// gets no turn here, and is extended only once all its slices have committed.
-    pub fn is_short_of_slices(&self, takers: usize) -> bool {
-        self.stage.uncut() > 0 && self.waiting.len() < SLICES_AHEAD * takers
-    }
-
-    /// `free` is the worker that would be chosen if it did not matter where the files are.
-    pub fn choose_holder(
-        &self,
-        cx: &Context<'_>,
-        free: WorkerId,
-        takers: usize,
-        wanted: impl Fn(WorkerId, &Worker) -> bool,
-        has_room: impl Fn(&Worker) -> bool,
-    ) -> Option<Choice> {
-        let locality = &self.locality;
-        let slice_for = |id, worker: &Worker| {
-            let is_able = has_room(worker) && wanted(id, worker);
-            is_able.then(|| locality.waiting_on(cx, worker, self.is_result()))?
-        };
-        let is_small = cx.workers.count() <= LOOKAHEAD;
-        let found = match is_small {
-            true => cx.workers.by_load().find_map(|(id, it)| Some((slice_for(id, it)?, id))),
-            false => locality.candidates.borrow_mut().search(cx, locality.holders(), slice_for),
-        };
-        if let Some((slice, holder)) = found {
-            return Some(Choice::Run(slice, holder));
-        }
-        let has_no_holder = |&&slice: &&usize| {
-            let mut holders =
-                locality.disks[slice].iter().filter_map(|&it| cx.workers.with_disk(it));
-            !holders.any(|(id, it)| wanted(id, it) && it.takes_work())
-        };
-        if let Some(&slice) = self.waiting.iter().take(LOOKAHEAD).find(has_no_holder) {
-            return Some(Choice::Run(slice, free));
-        }
-        let is_idle = cx.workers.get(free).is_some_and(Worker::is_idle);
-        let may_cut = self.stage.uncut() > 0 && self.waiting.len() < MOST_SLICES_AHEAD * takers;
-        if is_idle && may_cut && !self.is_result() {
-            return Some(Choice::CutMore);
-        }
-        let overdue = locality.taken_at.is_none_or(|at| cx.now >= at + LOCALITY_TIMEOUT);
-        let slice = match locality.is_load {
-            // A slice of a load runs as fast anywhere, so no slot stays idle for its sake.
-            true => locality.furthest_behind().filter(|_| is_idle),
-            false => self.waiting.first().copied().filter(|_| overdue),
-        };
-        Some(Choice::Run(slice?, free))
+    /// Each disk that has a waiting slice.
+    fn disks_wanted(&self) -> impl Iterator<Item = DiskId> {
+        self.holders.iter().filter(|it| !it.held.is_empty()).map(|it| it.disk)
     }
 }
 
 impl Ledger {
-    /// The active workers that have a copy of what `attempt` scans.
-    pub fn holders_of<'a>(
-        &'a self,
-        cx: &'a Context<'_>,
-        attempt: &Attempt,
-    ) -> impl Iterator<Item = (WorkerId, &'a Worker)> {
-        let disks = self.stage(attempt.stage).locality.disks.get(attempt.slice);
-        let holders = disks.into_iter().flatten().filter_map(|&disk| cx.workers.with_disk(disk));
-        holders.filter(|(_, worker)| worker.takes_work())
-    }
-
     /// The worker that an attempt which has just begun races, or makes a second source for.
     pub fn raced_by(&self, attempt: &Attempt) -> Option<WorkerId> {
         let raced = match &self.slice(attempt.stage, attempt.slice).state {

@@ -27,11 +27,13 @@ pub struct ScanTask {
     pub(crate) own_disk: Option<DiskId>,
     /// The worker that it races, or makes a second source for.
     pub(crate) raced: Option<WorkerId>,
+    /// The holder that has consented to its reads.
+    pub(crate) lender: Option<WorkerId>,
 }
 
 impl ScanTask {
-    /// The task asks for the files that its worker lacks where they will come soonest, and asks the
-    /// raced worker last.
+    /// The task asks for the files that its worker lacks at its lender, or else where they will come
+    /// soonest, and asks the raced worker last.
     pub fn into_order(self) -> Order {
         let Self {
             mut task,
@@ -43,10 +45,13 @@ impl ScanTask {
             serving,
             own_disk,
             raced,
+            lender,
         } = self;
         let delay = |holder: &Arc<Holder>| {
             let worker = serving.get(&holder.disk);
-            worker.map_or((true, u64::MAX), |&(id, slowness)| (Some(id) == raced, slowness))
+            worker.map_or((true, true, u64::MAX), |&(id, slowness)| {
+                (Some(id) != lender, Some(id) == raced, slowness)
+            })
         };
         let order_holders = |rows: &mut FileRows| {
             if rows.file.stored.is_some()

@@ -29,7 +29,7 @@ use crate::workers::{Worker, Workers};
 /// A gap between two steps that means the coordinator itself stood still.
 const OWN_LAPSE: Duration = Duration::from_millis(300);
 /// Room that so many queries have turned down is not offered to the rest before the next tick.
-const MOST_OFFERS: usize = 8;
+const MOST_OFFERS: usize = 8 * Placing::OFFER;
 /// About half a millisecond.
 const EFFORT_A_STEP: usize = 64;
 /// A query whose client has read nothing for this long gives up its place.
@@ -355,9 +355,7 @@ impl Scheduler {
                 }
             }
             Report::Ended { query, attempt, outcome, usage } => {
-                if self.workers.update(worker, |worker| worker.running.remove(&(query, attempt)))
-                    == Some(true)
-                {
+                if self.workers.end_task(worker, (query, attempt)) {
                     if let Err(Failure::Query(error) | Failure::Outgrown(error)) = &outcome
                         && error.state == SqlState::DISK_FULL
                     {
@@ -581,7 +579,7 @@ impl Scheduler {
             self.with_query(own.1, actions, |execution, cx| {
                 while effort < EFFORT_A_STEP && execution.wants_slots() {
                     let placing = execution.place_one(cx);
-                    offers -= usize::from(placing == Placing::NoRoom);
+                    offers = offers.saturating_sub(placing.offers());
                     let Some(spent) = placing.effort() else { break };
                     effort += spent;
                 }

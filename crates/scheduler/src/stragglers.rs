@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::Bytes;
+use pivotwell_protocol::{Bytes, WorkerId};
 
 use crate::context::Context;
 use crate::ledger::{Attempt, SliceState, StageEntry};
@@ -88,14 +88,38 @@ impl StageEntry {
         (cheap && few && self.is_planned()).then_some(CHEAP_SLICE.as_secs_f64())
     }
 
+    fn may_be_raced(&self, attempt: &Attempt, now: Duration) -> bool {
+        let state = &self.slices[attempt.slice].state;
+        matches!(state, SliceState::Running { attempts } if attempts.len() == 1)
+            && now - attempt.started_at >= SHORTEST_STRAGGLER
+    }
+
+    /// As [`Self::lateness`], for a race between two holders of a scan's slice. Such a race sends no
+    /// bytes, and both their paces are known, so it can begin sooner.
+    pub fn lateness_on_a_holder(
+        &self,
+        attempt: &Attempt,
+        cx: &Context<'_>,
+        is_usable: impl Fn(WorkerId, &Worker) -> bool,
+    ) -> Option<f64> {
+        let is_ending = self.stage.uncut() == 0 && self.timing.commits > 0;
+        if !(is_ending
+            && self.locality.is_held(attempt.slice)
+            && self.may_be_raced(attempt, cx.now))
+        {
+            return None;
+        }
+        let (left, other) = self.holders(cx, is_usable).race_between(attempt)?;
+        (left > other * SPECULATION_SPEEDUP).then_some(left)
+    }
+
     /// The seconds that an attempt is expected still to take, if a speculative attempt would finish
     /// well before it.
     pub fn lateness(&self, attempt: &Attempt, cx: &Context<'_>) -> Option<f64> {
         let (slice, age) = (&self.slices[attempt.slice], cx.now - attempt.started_at);
-        let alone = matches!(&slice.state, SliceState::Running { attempts } if attempts.len() == 1);
         let usual = self.usual(attempt.slice, self.timing.took.as_secs_f64());
         let usual = usual.or_else(|| self.guess(cx))?;
-        if !alone || age < SHORTEST_STRAGGLER.max(Duration::from_secs_f64(usual * WARMING_UP)) {
+        if !self.may_be_raced(attempt, cx.now) || age.as_secs_f64() < usual * WARMING_UP {
             return None;
         }
         let age = age.as_secs_f64();

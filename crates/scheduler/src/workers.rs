@@ -15,6 +15,7 @@ use crate::fading::Fading;
 use crate::links::{Links, choose_detours};
 use crate::restarts::LONGEST_RESTART;
 use crate::ring::Ring;
+use crate::serve_credit::ServeCredits;
 use crate::shares::CostCalibration;
 use crate::shares::{Length, Shares};
 use crate::slow_holders::{Rests, SPARED_DIVISOR};
@@ -138,6 +139,7 @@ pub struct Workers {
     slots: u32,
     tasks_sent: u64,
     pub cost_calibration: CostCalibration,
+    pub serve_credits: ServeCredits,
     silence_timeout: SilenceTimeout,
     by_address: BTreeMap<String, WorkerId>,
     links: Links,
@@ -448,6 +450,8 @@ impl Workers {
         self.departed
             .insert(worker.hello.name.clone(), (worker.hello.memory_budget, worker.heard_at));
         self.links.forget(id);
+        self.serve_credits.forget(id);
+        worker.running.iter().for_each(|&task| self.serve_credits.give_back(id, task));
         if !worker.draining {
             self.losses.add(1.0, now);
         }
@@ -494,6 +498,12 @@ impl Workers {
             worker.running.insert(task);
             worker.last_task = number;
         });
+    }
+
+    /// Says whether the worker was running `task`.
+    pub fn end_task(&mut self, id: WorkerId, task: (QueryId, AttemptId)) -> bool {
+        self.serve_credits.give_back(id, task);
+        self.update(id, |worker| worker.running.remove(&task)) == Some(true)
     }
 
     /// Notes a sign of life.

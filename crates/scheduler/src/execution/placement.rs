@@ -18,6 +18,7 @@ use crate::ledger::{Attempt, LAST_PLANNED_STAGE, StageEntry, is_copier};
 use crate::locality::{Choice, LOOKAHEAD};
 use crate::poison::Allowed;
 use crate::scan_task::ScanTask;
+use crate::serve_credit::Loan;
 use crate::shares::{Length, Need};
 use crate::workers::{Worker, Workers};
 
@@ -38,18 +39,35 @@ pub enum Placing {
     Done,
     /// It has had more of a long scan cut, and can be asked again.
     Cut,
+    /// It has balanced a scan's slices among so many holders, and can be asked again.
+    Balanced(usize),
     /// It has a slice that is ready, but no worker would do.
     NoRoom,
+    /// The same, though some worker has room: the slice waits for one that has its files.
+    NoHolder,
     NotReady,
 }
 
 impl Placing {
+    pub const OFFER: usize = 16;
+
+    /// How far it shows that later queries have no use for the room either, where [`Self::OFFER`] is
+    /// one query's word for that. Other queries have other holders.
+    pub fn offers(self) -> usize {
+        match self {
+            Self::NoRoom => Self::OFFER,
+            Self::NoHolder => 1,
+            _ => 0,
+        }
+    }
+
     /// About what it has cost, in attempts started. `None` if the query cannot go on.
     pub fn effort(self) -> Option<usize> {
         match self {
             Self::Done => Some(1),
             Self::Cut => Some(32),
-            Self::NoRoom | Self::NotReady => None,
+            Self::Balanced(holders) => Some(holders / 16),
+            Self::NoRoom | Self::NoHolder | Self::NotReady => None,
         }
     }
 }
@@ -156,17 +174,28 @@ impl QueryExecution {
             self.ledger.assign_stripes(stage, cx.workers);
             match ready.then(|| self.choose(cx, stage)).flatten() {
                 Some(Choice::Run(slice, worker)) => {
-                    self.dispatch(cx, stage, slice, worker);
+                    self.dispatch(cx, stage, slice, worker, None);
                     return Placing::Done;
+                }
+                Some(Choice::RunFromAfar(slice, worker, loan)) => {
+                    self.dispatch(cx, stage, slice, worker, Some(loan));
+                    return Placing::Done;
+                }
+                Some(Choice::Balance(outlooks)) => {
+                    if let Some(locality) = self.ledger.locality_mut(stage) {
+                        locality.rebalance(&outlooks, cx.now);
+                    }
+                    return Placing::Balanced(outlooks.len());
+                }
+                Some(Choice::AwaitHolder) => placing = Placing::NoHolder,
+                None if ready && !self.awaits_client(self.ledger.stage(stage)) => {
+                    placing = Placing::NoRoom;
                 }
                 Some(Choice::CutMore) => {
                     self.enter(cx, &Entry::Cut(stage));
                     return Placing::Cut;
                 }
                 None => {}
-            }
-            if ready && !self.awaits_client(self.ledger.stage(stage)) {
-                placing = Placing::NoRoom;
             }
             // Making sure of the inputs may have set other stages waiting.
             after = (before == self.reopenings()).then_some(stage);
@@ -242,10 +271,10 @@ impl QueryExecution {
             worker.has_room_for(room, extra, |query| query != self.term.query && rank(query) > own)
                 || worker.lets_in(self.term.query, cx.shares)
         };
+        let is_usable = |id, worker: &Worker| self.may_use(cx, length, id, worker);
         let wanted = |id, worker: &Worker| {
-            self.exclusions.favours(id, cx.now)
-                && !(length != Length::Long && worker.is_quiet(cx.now))
-                && !cx.workers.is_short_of_scratch(worker)
+            is_usable(id, worker)
+                && self.exclusions.favours(id, cx.now)
                 && entry.suits(worker, cx.workers.slots())
         };
         let except = self.ledger.original_holder(entry, first);
@@ -254,7 +283,10 @@ impl QueryExecution {
             return Some(Choice::Run(slice, free));
         }
         if entry.locality.matters() {
-            return entry.choose_holder(cx, free, takers, wanted, has_room);
+            return entry
+                .holders(cx, is_usable)
+                .choose(free, takers, has_room)
+                .or(Some(Choice::AwaitHolder));
         }
         let near = |slice: usize| entry.stage.slices[slice].near;
         if near(first).is_none() {
@@ -267,6 +299,19 @@ impl QueryExecution {
         }
         let usable = |&id: &_| cx.workers.get(id).is_some_and(|it| wanted(id, it) && has_room(it));
         Some(Choice::Run(first, near(first).filter(usable).unwrap_or(free)))
+    }
+
+    /// Whether a query of this `length` would have `worker` scan its own files, however slow it is.
+    pub(super) fn may_use(
+        &self,
+        cx: &Context<'_>,
+        length: Length,
+        id: WorkerId,
+        worker: &Worker,
+    ) -> bool {
+        self.exclusions.allows(id, cx.now)
+            && !(length != Length::Long && worker.is_quiet(cx.now))
+            && !cx.workers.is_short_of_scratch(worker)
     }
 
     /// A slice that is suspected of crashing workers runs alone, so it goes to the least loaded
@@ -313,11 +358,12 @@ impl QueryExecution {
         stage: StageId,
         slice: usize,
         worker: WorkerId,
+        loan: Option<Loan>,
     ) {
         let query = self.term.query;
         self.open(cx, worker);
-        if let Some(on) = cx.workers.get(worker) {
-            self.ledger.note_start(stage, slice, on, cx.now);
+        if let Some((on, locality)) = cx.workers.get(worker).zip(self.ledger.locality_mut(stage)) {
+            locality.note_start(slice, (worker, on), cx.now);
         }
         let begun = Attempt { stage, slice, worker, started_at: cx.now };
         let attempt = self.ledger.begin(begun);
@@ -351,6 +397,9 @@ impl QueryExecution {
             lookup.limits = None;
         }
         cx.workers.assign(worker, (query, attempt));
+        if let Some(loan) = loan {
+            cx.workers.serve_credits.lend(loan, worker, (query, attempt));
+        }
         let task = without_broadcasts(task, &self.ledger.stage(stage).refused);
         self.deployment.tell_moves(cx, worker, query, self.ledger.moves());
         for manifest in self.ledger.manifests_for(&task, worker) {
@@ -370,6 +419,7 @@ impl QueryExecution {
             serving: cx.workers.serving_disks(),
             own_disk: cx.workers.get(worker).map(|worker| worker.hello.disk.id),
             raced: self.ledger.raced_by(&begun),
+            lender: loan.map(|it| it.holder),
         });
         cx.actions.extend(task.own_disk.map(|_| Action::SendScan { worker, task }));
     }

@@ -4,17 +4,21 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::{AttemptId, Counts};
+use pivotwell_protocol::{AttemptId, Counts, WorkerId};
 
 use super::QueryExecution;
 use crate::context::Context;
 use crate::ledger::{Attempt, SliceState};
+use crate::serve_credit::Loan;
 use crate::shares::Length;
 use crate::stragglers::LAST_WAVE;
 use crate::workers::{Liveness, Worker};
 
 /// A speculative attempt takes the core of a query only if that is due this many times later.
 const FAR_LATER: u32 = 16;
+/// On a holder it takes that of any query which is due later, once the first attempt is this many times
+/// longer from its end than a usual one takes.
+const FAR_BEHIND: f64 = 2.0;
 /// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
 const SHORTEST_TELLING: Duration = Duration::from_millis(10);
 const FEWEST_TELLING: u32 = 3;
@@ -25,6 +29,10 @@ impl QueryExecution {
     /// Compares the worker of an attempt that is about to commit with the others, and the workers
     /// of the other attempts at its slice with that one.
     pub(super) fn judge(&mut self, cx: &mut Context<'_>, won: &Attempt, counts: &Counts) {
+        let rows = self.ledger.stage(won.stage).stage.slices[won.slice].positions.len();
+        if let Some(locality) = self.ledger.locality_mut(won.stage) {
+            locality.note_commit(won, rows as f64, cx.now);
+        }
         let entry = self.ledger.stage(won.stage);
         let growth = entry.slices[won.slice].weight.max(1.0);
         cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy.div_f64(growth));
@@ -75,43 +83,69 @@ impl QueryExecution {
             !self.releases.is_unfetched(it.slice, id)
                 && self.ledger.stage(it.stage).reads.iter().all(is_whole)
         };
+        let length = cx.shares.length(self.term.query, cx.workers.slots());
         let mut due = self.ledger.attempts().range(self.next_to_examine..);
         let examined = due.by_ref().take(EXAMINED_A_TICK);
         let late = examined.filter(raceable).filter_map(|(_, attempt)| {
-            let lateness = self.ledger.stage(attempt.stage).lateness(attempt, cx);
+            let entry = self.ledger.stage(attempt.stage);
+            let is_usable = |id, it: &Worker| self.may_use(cx, length, id, it);
+            let lateness = entry.lateness_on_a_holder(attempt, cx, is_usable);
+            let lateness = lateness.or_else(|| entry.lateness(attempt, cx));
             Some((lateness.or_else(|| self.time_on_a_quiet_worker(cx, attempt))?, *attempt))
         });
         let mut late: Vec<_> = late.collect();
         self.next_to_examine = due.next().map(|(&id, _)| id).unwrap_or_default();
         late.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let is_short = cx.shares.length(self.term.query, cx.workers.slots()) != Length::Long;
-        for (_, attempt) in late {
-            // A replica on the worker that has the original would be lost with it.
-            let original =
-                self.ledger.original_holder(self.ledger.stage(attempt.stage), attempt.slice);
-            let wanted = |id, it: &Worker| {
-                id != attempt.worker
-                    && Some(id) != original
-                    && !(is_short && it.is_quiet(cx.now))
-                    && self.exclusions.favours(id, cx.now)
-                    && it.slowness.factor() < LAST_WAVE
-            };
-            let due = |query| cx.shares.rank(query, cx.workers.slots()).0;
-            let gives_way = |query| due(query) / FAR_LATER > due(self.term.query);
-            let has_room = |it: &Worker| {
-                it.is_idle() || it.running_for_others == 0 && it.has_room(0, gives_way)
-            };
-            let holder = self
-                .ledger
-                .holders_of(cx, &attempt)
-                .find(|&(id, it)| wanted(id, it) && has_room(it));
-            let holder = holder.map(|(id, _)| id);
-            if let Some(worker) =
-                holder.or_else(|| self.free_worker(cx, wanted, has_room, Some(attempt.worker)))
-                && Some(worker) != original
-            {
-                self.dispatch(cx, attempt.stage, attempt.slice, worker);
+        for (left, attempt) in late {
+            if let Some((worker, loan)) = self.racer_for(cx, &attempt, left, length) {
+                self.dispatch(cx, attempt.stage, attempt.slice, worker, loan);
             }
         }
+    }
+
+    /// Who is to race `attempt`, which has so many seconds `left`, with the consent that it needs.
+    fn racer_for(
+        &self,
+        cx: &Context<'_>,
+        attempt: &Attempt,
+        left: f64,
+        length: Length,
+    ) -> Option<(WorkerId, Option<Loan>)> {
+        let entry = self.ledger.stage(attempt.stage);
+        // A replica on the worker that has the original would be lost with it.
+        let original = self.ledger.original_holder(entry, attempt.slice);
+        let wanted = |id, it: &Worker| {
+            id != attempt.worker
+                && Some(id) != original
+                && !(length != Length::Long && it.is_quiet(cx.now))
+                && self.exclusions.favours(id, cx.now)
+                && it.slowness.factor() < LAST_WAVE
+        };
+        let due = |query| cx.shares.rank(query, cx.workers.slots()).0;
+        let has_room_from = |it: &Worker, later: u32| {
+            let gives_way = |query| due(query) / later > due(self.term.query);
+            it.is_idle() || it.running_for_others == 0 && it.has_room(0, gives_way)
+        };
+        let stranger = || {
+            let has_room = |it: &Worker| has_room_from(it, FAR_LATER);
+            let free = self.free_worker(cx, wanted, has_room, Some(attempt.worker));
+            free.filter(|&it| Some(it) != original)
+        };
+        if !entry.locality.is_held(attempt.slice) {
+            return Some((stranger()?, None));
+        }
+        let holders = entry.holders(cx, |id, it: &Worker| self.may_use(cx, length, id, it));
+        let usual = entry.usual(attempt.slice, entry.timing.busy.as_secs_f64());
+        let is_quiet = cx.workers.get(attempt.worker).is_some_and(|it| it.is_quiet(cx.now));
+        let is_urgent = is_quiet || usual.is_none_or(|usual| left > FAR_BEHIND * usual);
+        let later = if is_urgent { 1 } else { FAR_LATER };
+        if let Some((holder, _)) = holders.others(attempt).find(|(_, it)| has_room_from(it, later))
+        {
+            return Some((holder, None));
+        }
+        let (id, age) = (stranger()?, cx.now - attempt.started_at);
+        let (loan, _) =
+            holders.borrow(attempt.slice, cx.workers.get(id)?, Some(attempt.worker), age)?;
+        Some((id, Some(loan)))
     }
 }

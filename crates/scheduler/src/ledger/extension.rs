@@ -21,7 +21,7 @@ impl Ledger {
         let added = entry.slices.len()..entry.slices.len() + slices.len();
         entry.slices.extend(slices.iter().map(|planned| SliceEntry::new(planned, entry.mean_rows)));
         entry.stage.slices.extend(slices);
-        entry.locality.extend(&entry.stage, added.clone());
+        entry.locality.extend(&entry.stage, &entry.slices, added.clone());
         for slice in added {
             self.set(stage, slice, SliceState::Waiting);
         }

@@ -1,0 +1,229 @@
+//! Which waiting slice of a scan starts next and where, and who may race one that runs.
+//!
+//! Lateness never adds load to the late worker. A slice goes to a *stranger*, which has none of its
+//! files, only if sending them costs the holder less than running it would, and the holder consents.
+
+use std::time::Duration;
+
+use pivotwell_protocol::WorkerId;
+
+use super::progress::Outlook;
+use super::{Choice, LOOKAHEAD, Locality};
+use crate::context::Context;
+use crate::ledger::{Attempt, StageEntry};
+use crate::serve_credit::Loan;
+use crate::workers::Worker;
+
+/// A slice leaves its owner only for a worker that would end it in this share of the time.
+const SOONER: f64 = 0.9;
+const SOONER_FROM_AFAR: f64 = 0.75;
+/// A holder that gives a stage no slot at all may be read at any cost, once for each wait that is so many
+/// times that cost, and this long besides.
+const WAITED_FOR_A_COST: f64 = 10.0;
+const LEAST_WAIT: f64 = 0.03;
+/// A stranger is offered the slices of so many of the holders that will end last.
+const LATEST_ASKED: usize = 8;
+/// A long scan keeps so many slices waiting for each worker. While a worker is idle for want of one
+/// that it holds, it is cut further, up to the second number or to the third for each slot.
+const SLICES_AHEAD: usize = 3;
+const MOST_SLICES_AHEAD: usize = 32;
+const MOST_WAVES_AHEAD: usize = 4;
+/// The slices are balanced again after this long for each holder, which keeps that to about a hundredth
+/// of the scheduler's time. If none has begun or been cut since, it waits for this many times longer.
+const BALANCING_A_HOLDER: Duration = Duration::from_micros(100);
+const BALANCING_AT_REST: u32 = 8;
+
+/// A stage's holders, as one query may use them at one moment.
+pub struct Holders<'a, F> {
+    cx: &'a Context<'a>,
+    entry: &'a StageEntry,
+    locality: &'a Locality,
+    is_usable: F,
+    /// The seconds that a usual worker takes for a weight of one.
+    usual: f64,
+}
+
+impl StageEntry {
+    /// Whether more of a long scan must be cut before a slice starts, so that each worker can likely
+    /// find one of its own files among those that wait. This also keeps one waiting: a stage with none
+    /// gets no turn here, and is extended only once all its slices have committed.
+    pub fn is_short_of_slices(&self, takers: usize) -> bool {
+        self.stage.uncut() > 0 && self.waiting.len() < SLICES_AHEAD * takers
+    }
+
+    /// `is_usable` says whether the query may run tasks on a worker at all, however slow it is.
+    pub fn holders<'a, F>(&'a self, cx: &'a Context<'a>, is_usable: F) -> Holders<'a, F> {
+        let planned = || cx.workers.cost_calibration.expect(self.stage.usual);
+        let usual = self.locality.usual_pace(planned, cx.now);
+        Holders { cx, entry: self, locality: &self.locality, is_usable, usual }
+    }
+}
+
+impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
+    fn worker(&self, holder: usize) -> Option<(WorkerId, &'a Worker)> {
+        let found = self.cx.workers.with_disk(self.locality.holders[holder].disk);
+        found.filter(|&(id, it)| it.takes_work() && (self.is_usable)(id, it))
+    }
+
+    fn outlook(&self, holder: usize) -> Option<Outlook> {
+        let (own, worker) = (&self.locality.holders[holder], self.worker(holder)?.1);
+        let usual = self.usual * worker.slowness.factor();
+        Some(own.progress.outlook(worker, usual, !own.owned.is_empty(), self.cx.now))
+    }
+
+    /// When `holder` would end all that it owns.
+    fn end_of(&self, holder: usize) -> f64 {
+        self.locality.end_of(holder, self.outlook(holder))
+    }
+
+    /// When `holder` would end `slice`, after all that it owns.
+    fn end_with(&self, holder: usize, slice: usize) -> Option<f64> {
+        let weight = self.locality.slices[slice].weight;
+        Some(self.outlook(holder)?.end(self.locality.holders[holder].owned_weight + weight, weight))
+    }
+
+    /// `free` is the worker that would be chosen if it did not matter where the files are.
+    pub fn choose(
+        &self,
+        free: WorkerId,
+        takers: usize,
+        has_room: impl Fn(&Worker) -> bool,
+    ) -> Option<Choice> {
+        let Self { cx, entry, locality, .. } = *self;
+        if self.is_balancing_due() {
+            let outlooks = (0..locality.holders.len()).map(|holder| self.outlook(holder));
+            return Some(Choice::Balance(outlooks.collect()));
+        }
+        let slice_for = |_, worker: &Worker| {
+            let holder = *locality.by_disk.get(&worker.hello.disk.id)?;
+            let is_able = !locality.holders[holder].held.is_empty() && has_room(worker);
+            is_able.then(|| self.next_for(holder))?
+        };
+        let found = match cx.workers.count() <= LOOKAHEAD {
+            true => cx.workers.by_load().find_map(|(id, it)| Some((slice_for(id, it)?, id))),
+            false => {
+                locality.candidates.borrow_mut().search(cx, locality.disks_wanted(), slice_for)
+            }
+        };
+        if let Some((slice, holder)) = found {
+            return Some(Choice::Run(slice, holder));
+        }
+        let has_no_holder = |&&slice: &&usize| {
+            locality.slices[slice].holders.iter().all(|&it| self.worker(it).is_none())
+        };
+        if let Some(&slice) = entry.waiting.iter().take(LOOKAHEAD).find(has_no_holder) {
+            return Some(Choice::Run(slice, free));
+        }
+        let stranger = cx.workers.get(free)?;
+        let most = (MOST_SLICES_AHEAD * takers).max(MOST_WAVES_AHEAD * locality.running);
+        let may_cut = entry.stage.uncut() > 0 && entry.waiting.len() < most;
+        if stranger.is_idle() && may_cut && !entry.is_result() {
+            return Some(Choice::CutMore);
+        }
+        self.choose_for_stranger(free, stranger)
+    }
+
+    fn is_balancing_due(&self) -> bool {
+        let Locality { holders, balanced_at, has_changed, .. } = self.locality;
+        let pause = BALANCING_A_HOLDER * holders.len() as u32;
+        let pause = if *has_changed { pause } else { pause * BALANCING_AT_REST };
+        balanced_at.is_none_or(|at| self.cx.now > at + pause)
+    }
+
+    /// The first slice that `holder` owns, unless another holder would end that sooner. Or else the one
+    /// whose owner would end the latest, if `holder` would end it sooner.
+    fn next_for(&self, holder: usize) -> Option<usize> {
+        let (own, outlook) = (&self.locality.holders[holder], self.outlook(holder)?);
+        let end_if_next = |slice: usize| {
+            let weight = self.locality.slices[slice].weight;
+            outlook.without_delay().end(weight, weight)
+        };
+        let is_best = |&slice: &usize| {
+            let others = self.locality.slices[slice].holders.iter().filter(|&&it| it != holder);
+            let mut ends = others.filter_map(|&other| self.end_with(other, slice));
+            ends.all(|end| end >= SOONER * SOONER * end_if_next(slice))
+        };
+        own.owned.iter().copied().take(LOOKAHEAD).find(is_best).or_else(|| {
+            let owners = own.held.iter().take(LOOKAHEAD).filter_map(|&slice| {
+                let owner = self.locality.slices[slice].owner.filter(|&it| it != holder)?;
+                Some((self.end_of(owner), slice))
+            });
+            let gains = owners.filter(|&(end, slice)| end_if_next(slice) < SOONER * end);
+            Some(gains.min_by(|a, b| b.0.total_cmp(&a.0))?.1)
+        })
+    }
+
+    fn choose_for_stranger(&self, id: WorkerId, stranger: &Worker) -> Option<Choice> {
+        let locality = self.locality;
+        let owners = locality.latest.iter().filter(|&&it| !locality.holders[it].owned.is_empty());
+        let owners = owners.take(LATEST_ASKED);
+        // A slice of a load runs as fast anywhere, so no slot stays idle for its sake.
+        if locality.is_load {
+            let furthest_behind = owners.max_by_key(|&&it| locality.holders[it].owned.len())?;
+            let slice = *locality.holders[*furthest_behind].owned.first()?;
+            return stranger.is_idle().then_some(Choice::Run(slice, id));
+        }
+        let offers = owners.filter_map(|&owner| {
+            let own = &locality.holders[owner];
+            let slice = *own.owned.first()?;
+            let waited = match own.progress.is_running() {
+                true => Duration::ZERO,
+                false => self.cx.now.saturating_sub(own.progress.waits_since.max(own.lent_at)),
+            };
+            let (loan, time) = self.borrow(slice, stranger, None, waited)?;
+            let end = self.end_of(owner);
+            (time < SOONER_FROM_AFAR * end).then_some((end, slice, loan))
+        });
+        let (_, slice, loan) = offers.min_by(|a, b| b.0.total_cmp(&a.0))?;
+        Some(Choice::RunFromAfar(slice, id, loan))
+    }
+
+    /// The consent of a holder of `slice` to its running on `stranger`, and how long that would take.
+    /// The `late` holder is asked last. The slice has `waited` in vain for so long.
+    pub fn borrow(
+        &self,
+        slice: usize,
+        stranger: &Worker,
+        late: Option<WorkerId>,
+        waited: Duration,
+    ) -> Option<(Loan, f64)> {
+        let Self { cx, entry, locality, .. } = *self;
+        let credits = &cx.workers.serve_credits;
+        let computing = locality.slices[slice].weight * self.usual;
+        let sending = credits.cost_of_sending(locality.bytes_of(&entry.stage, slice), cx.now);
+        if sending > computing && waited.as_secs_f64() < WAITED_FOR_A_COST * sending + LEAST_WAIT {
+            return None;
+        }
+        let disks = locality.slices[slice].holders.iter().map(|&it| locality.holders[it].disk);
+        let holders = disks.filter_map(|disk| cx.workers.with_disk(disk));
+        let loans = holders.filter(|(_, it)| it.takes_work() && !it.is_quiet(cx.now)).filter_map(
+            |(id, it)| {
+                let loan = credits.ask(id, it.hello.slots, sending / computing, cx.now)?;
+                Some(((Some(id) == late, it.slowness.class(), credits.lent_by(id)), loan))
+            },
+        );
+        let (_, loan) = loans.min_by_key(|it| it.0)?;
+        Some((loan, (computing + sending) * stranger.slowness.factor()))
+    }
+
+    /// The other holders of the slice of `attempt`.
+    pub fn others(&self, attempt: &Attempt) -> impl Iterator<Item = (WorkerId, &'a Worker)> {
+        let holders = self.locality.slices[attempt.slice].holders.iter();
+        holders.filter_map(|&it| self.worker(it)).filter(|&(id, _)| id != attempt.worker)
+    }
+
+    /// If `attempt` runs on a holder, and another has run out of slices: the seconds that the attempt still
+    /// needs, and those that the other would.
+    pub fn race_between(&self, attempt: &Attempt) -> Option<(f64, f64)> {
+        let (holders, now) = (&self.locality.slices[attempt.slice].holders, self.cx.now);
+        let weight = self.locality.slices[attempt.slice].weight;
+        let dry = holders.iter().filter(|&&it| self.locality.holders[it].owned.is_empty());
+        let others = dry.filter(|&&it| self.worker(it).is_some_and(|it| it.0 != attempt.worker));
+        let ends =
+            others.filter_map(|&it| Some(self.outlook(it)?.without_delay().end(weight, weight)));
+        let other = ends.min_by(f64::total_cmp)?;
+        let usual = self.usual * self.cx.workers.get(attempt.worker)?.slowness.factor();
+        let mut runs = holders.iter().map(|&it| &self.locality.holders[it].progress);
+        Some((runs.find_map(|it| it.left(attempt.slice, attempt.worker, usual, now))?, other))
+    }
+}
