@@ -57,6 +57,10 @@ pub struct Locality {
     has_changed: bool,
     /// The holders that then owned slices, those that would end last first.
     latest: Vec<usize>,
+    /// The seconds that all holders then needed for the slices that were cut, if any could run any part
+    /// of any slice, and the weight that they got through in a second.
+    level: f64,
+    speed: f64,
     began_at: Option<Duration>,
     /// How many slices are running.
     running: usize,

@@ -102,11 +102,8 @@ impl StageEntry {
         cx: &Context<'_>,
         is_usable: impl Fn(WorkerId, &Worker) -> bool,
     ) -> Option<f64> {
-        let is_ending = self.stage.uncut() == 0 && self.timing.commits > 0;
-        if !(is_ending
-            && self.locality.is_held(attempt.slice)
-            && self.may_be_raced(attempt, cx.now))
-        {
+        let is_known = self.timing.commits > 0 && self.locality.is_held(attempt.slice);
+        if !is_known || !self.may_be_raced(attempt, cx.now) {
             return None;
         }
         let (left, other) = self.holders(cx, is_usable).race_between(attempt)?;

@@ -2,7 +2,8 @@
 //! machines whose network runs on their own cores. With 110000000 rows, a slot has the work of one of
 //! the 999 real machines in `journal/work-stays-with-its-holders.md`.
 //!
-//! The play `alone` runs such joins one at a time, and `cheap` does so where sending costs little.
+//! The play `alone` runs such joins one at a time. `steady` does so with no machine slower than half of
+//! the fastest, and `cheap` where sending costs little.
 //! `peak` is the peak hour at 60% of the cluster's capacity, and `killed`, `paused` and `slowed` are that
 //! with one worker struck after a third of the time.
 
@@ -25,7 +26,7 @@ fn main() -> ExitCode {
     let numbers: Result<Vec<u64>, _> = words.iter().skip(1).map(|word| word.parse()).collect();
     let name = words.first().map_or("", String::as_str);
     let play: Option<fn(&mut Cluster, &mut Figures)> = match name {
-        "alone" | "cheap" => Some(alone),
+        "alone" | "steady" | "cheap" => Some(alone),
         "peak" => Some(|cluster, figures| peak(cluster, figures, None)),
         "killed" => Some(|cluster, figures| peak(cluster, figures, Some(Fault::Kill))),
         "paused" => Some(|cluster, figures| peak(cluster, figures, Some(Fault::Pause(PEAK / 9)))),
@@ -34,11 +35,12 @@ fn main() -> ExitCode {
     };
     let (Some(play), Ok(&[workers, slots, rows_a_slot, seeds])) = (play, numbers.as_deref()) else {
         eprintln!(
-            "usage: tails alone|cheap|peak|killed|paused|slowed WORKERS SLOTS ROWS_A_SLOT SEEDS"
+            "usage: tails alone|steady|cheap|peak|killed|paused|slowed WORKERS SLOTS ROWS_A_SLOT SEEDS"
         );
         return ExitCode::FAILURE;
     };
-    let mut hardware = Hardware { slots: slots as u32, ..Hardware::RENTED };
+    let mut hardware =
+        Hardware { slots: slots as u32, has_laggards: name != "steady", ..Hardware::RENTED };
     if name == "cheap" {
         hardware = Hardware { sending_over_scanning: 0.2, call: 0.1e6, ..hardware };
     }

@@ -139,8 +139,13 @@ impl QueryExecution {
         let is_quiet = cx.workers.get(attempt.worker).is_some_and(|it| it.is_quiet(cx.now));
         let is_urgent = is_quiet || usual.is_none_or(|usual| left > FAR_BEHIND * usual);
         let later = if is_urgent { 1 } else { FAR_LATER };
-        if let Some((holder, _)) = holders.others(attempt).find(|(_, it)| has_room_from(it, later))
-        {
+        // The holder's own slices can be passed on, and the attempt's cannot.
+        let goes_first = |it: &Worker| {
+            let beside_slots = 1 + it.hello.slots as usize / 2;
+            is_urgent && holders.outlasts_stage(left) && it.has_room(1 + beside_slots, |_| false)
+        };
+        let has_room = |it: &Worker| has_room_from(it, later) || goes_first(it);
+        if let Some((holder, _)) = holders.others(attempt).find(|(_, it)| has_room(it)) {
             return Some((holder, None));
         }
         let (id, age) = (stranger()?, cx.now - attempt.started_at);

@@ -32,7 +32,7 @@ impl Locality {
         let owners = (0..self.holders.len()).filter(|&it| !self.holders[it].owned.is_empty());
         let mut latest: BinaryHeap<_> =
             owners.map(|it| (key(self.end_of(it, outlooks[it])), it)).collect();
-        let level = self.level(outlooks);
+        self.find_level(outlooks);
         let mut effort = LEAST_EFFORT + EFFORT_A_HOLDER * self.holders.len();
         let (mut links, mut stuck) = (Vec::new(), Vec::new());
         while effort > 0
@@ -42,7 +42,7 @@ impl Locality {
             if key(end) != known {
                 latest
                     .extend((!self.holders[holder].owned.is_empty()).then_some((key(end), holder)));
-            } else if end <= level {
+            } else if end <= self.level {
                 latest.push((known, holder));
                 break;
             } else if let Some(taker) = self.shift_along_a_chain(holder, outlooks, &mut links) {
@@ -63,12 +63,12 @@ impl Locality {
         outlook.map_or(f64::INFINITY, |it| it.end(own.owned_weight, last))
     }
 
-    /// When all would end if any could run any part of any slice.
-    fn level(&self, outlooks: &[Option<Outlook>]) -> f64 {
+    fn find_level(&mut self, outlooks: &[Option<Outlook>]) {
         let usable = || outlooks.iter().flatten();
         let running: f64 = usable().map(|it| it.end(0.0, 0.0) * it.speed()).sum();
         let waiting: f64 = self.holders.iter().map(|it| it.owned_weight).sum();
-        (running + waiting) / usable().map(Outlook::speed).sum::<f64>()
+        self.speed = usable().map(Outlook::speed).sum::<f64>().max(f64::MIN_POSITIVE);
+        self.level = (running + waiting) / self.speed;
     }
 
     /// Relieves `first` of a slice by the shortest chain that ends sooner than it would have. Returns the

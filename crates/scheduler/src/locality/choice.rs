@@ -17,10 +17,19 @@ use crate::workers::Worker;
 /// A slice leaves its owner only for a worker that would end it in this share of the time.
 const SOONER: f64 = 0.9;
 const SOONER_FROM_AFAR: f64 = 0.75;
+/// Readers slow their holder, which makes its slices look costlier. So sending one must cost at most
+/// this share of running it.
+const WORTH_SENDING: f64 = 0.5;
+/// Until slices have committed, they are taken to need at least this share of what was planned.
+const TRUST_IN_PLANS: f64 = 0.25;
 /// A holder that gives a stage no slot at all may be read at any cost, once for each wait that is so many
 /// times that cost, and this long besides.
 const WAITED_FOR_A_COST: f64 = 10.0;
 const LEAST_WAIT: f64 = 0.03;
+/// So many of a stage's slices are the planner's first sample, and are not put off for balance.
+const SAMPLE: usize = 16;
+/// A holder chooses among so many of its own slices.
+const OWN_COMPARED: usize = 12;
 /// A stranger is offered the slices of so many of the holders that will end last.
 const LATEST_ASKED: usize = 8;
 /// A long scan keeps so many slices waiting for each worker. While a worker is idle for want of one
@@ -130,27 +139,32 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         balanced_at.is_none_or(|at| self.cx.now > at + pause)
     }
 
-    /// The first slice that `holder` owns, unless another holder would end that sooner. Or else the one
-    /// whose owner would end the latest, if `holder` would end it sooner.
+    /// Of the slices that `holder` owns, the one that another holder would end the latest, unless that is
+    /// sooner still. Or else the one whose owner would end the latest, if `holder` would end it sooner.
     fn next_for(&self, holder: usize) -> Option<usize> {
         let (own, outlook) = (&self.locality.holders[holder], self.outlook(holder)?);
         let end_if_next = |slice: usize| {
             let weight = self.locality.slices[slice].weight;
             outlook.without_delay().end(weight, weight)
         };
-        let is_best = |&slice: &usize| {
+        let own_slices = own.owned.iter().filter_map(|&slice| {
             let others = self.locality.slices[slice].holders.iter().filter(|&&it| it != holder);
-            let mut ends = others.filter_map(|&other| self.end_with(other, slice));
-            ends.all(|end| end >= SOONER * SOONER * end_if_next(slice))
-        };
-        own.owned.iter().copied().take(LOOKAHEAD).find(is_best).or_else(|| {
+            let ends = others.filter_map(|&other| self.end_with(other, slice));
+            let elsewhere = ends.fold(f64::INFINITY, f64::min);
+            (elsewhere >= SOONER * SOONER * end_if_next(slice)).then_some((elsewhere, slice))
+        });
+        let is_in_order = self.entry.is_result() || own.owned.first() < Some(&SAMPLE);
+        let own_slices = own_slices.take(if is_in_order { 1 } else { OWN_COMPARED });
+        let next = own_slices.min_by(|a, b| b.0.total_cmp(&a.0)).map(|it| it.1).or_else(|| {
             let owners = own.held.iter().take(LOOKAHEAD).filter_map(|&slice| {
                 let owner = self.locality.slices[slice].owner.filter(|&it| it != holder)?;
                 Some((self.end_of(owner), slice))
             });
             let gains = owners.filter(|&(end, slice)| end_if_next(slice) < SOONER * end);
             Some(gains.min_by(|a, b| b.0.total_cmp(&a.0))?.1)
-        })
+        });
+        // A task that waits beside full slots cannot be passed on any more.
+        next.filter(|&slice| !own.progress.is_full() || !self.outlasts_stage(end_if_next(slice)))
     }
 
     fn choose_for_stranger(&self, id: WorkerId, stranger: &Worker) -> Option<Choice> {
@@ -189,9 +203,13 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
     ) -> Option<(Loan, f64)> {
         let Self { cx, entry, locality, .. } = *self;
         let credits = &cx.workers.serve_credits;
-        let computing = locality.slices[slice].weight * self.usual;
+        let planned =
+            || cx.workers.cost_calibration.expect(entry.stage.usual).mul_f64(TRUST_IN_PLANS);
+        let computing = locality.slices[slice].weight * locality.usual_pace(planned, cx.now);
         let sending = credits.cost_of_sending(locality.bytes_of(&entry.stage, slice), cx.now);
-        if sending > computing && waited.as_secs_f64() < WAITED_FOR_A_COST * sending + LEAST_WAIT {
+        if sending > WORTH_SENDING * computing
+            && waited.as_secs_f64() < WAITED_FOR_A_COST * sending + LEAST_WAIT
+        {
             return None;
         }
         let disks = locality.slices[slice].holders.iter().map(|&it| locality.holders[it].disk);
@@ -212,18 +230,29 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         holders.filter_map(|&it| self.worker(it)).filter(|&(id, _)| id != attempt.worker)
     }
 
-    /// If `attempt` runs on a holder, and another has run out of slices: the seconds that the attempt still
-    /// needs, and those that the other would.
+    /// If `attempt` runs on a holder, and another is free or the stage would wait for it: the seconds that
+    /// the attempt still needs, and those that the other would.
     pub fn race_between(&self, attempt: &Attempt) -> Option<(f64, f64)> {
         let (holders, now) = (&self.locality.slices[attempt.slice].holders, self.cx.now);
-        let weight = self.locality.slices[attempt.slice].weight;
-        let dry = holders.iter().filter(|&&it| self.locality.holders[it].owned.is_empty());
-        let others = dry.filter(|&&it| self.worker(it).is_some_and(|it| it.0 != attempt.worker));
-        let ends =
-            others.filter_map(|&it| Some(self.outlook(it)?.without_delay().end(weight, weight)));
-        let other = ends.min_by(f64::total_cmp)?;
         let usual = self.usual * self.cx.workers.get(attempt.worker)?.slowness.factor();
         let mut runs = holders.iter().map(|&it| &self.locality.holders[it].progress);
-        Some((runs.find_map(|it| it.left(attempt.slice, attempt.worker, usual, now))?, other))
+        let left = runs.find_map(|it| it.left(attempt.slice, attempt.worker, usual, now))?;
+        let is_free = |holder: usize| self.locality.holders[holder].owned.is_empty();
+        let may_race = |&&it: &&usize| {
+            (self.outlasts_stage(left) || self.entry.stage.uncut() == 0 && is_free(it))
+                && self.worker(it).is_some_and(|it| it.0 != attempt.worker)
+        };
+        let weight = self.locality.slices[attempt.slice].weight;
+        let others = holders.iter().filter(may_race).filter_map(|&it| self.outlook(it));
+        let ends = others.map(|it| it.without_delay().end(weight, weight));
+        Some((left, ends.min_by(f64::total_cmp)?))
+    }
+
+    /// Whether so many `seconds` are more than the stage would need if its work were spread evenly.
+    pub fn outlasts_stage(&self, seconds: f64) -> bool {
+        let Locality { level, speed, balanced_at, slices, .. } = self.locality;
+        let since = self.cx.now.saturating_sub(balanced_at.unwrap_or_default()).as_secs_f64();
+        let uncut = self.entry.stage.uncut() as f64 * slices.last().map_or(0.0, |it| it.weight);
+        seconds > level - since + uncut / speed
     }
 }

@@ -61,6 +61,10 @@ impl Progress {
         !self.runs.is_empty()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.runs.len() >= self.slots.max(1) as usize
+    }
+
     fn clock_at(&self, now: Duration) -> f64 {
         let share = f64::from(self.slots) / self.runs.len().max(self.slots.max(1) as usize) as f64;
         self.clock + now.saturating_sub(self.as_of).as_secs_f64() * share

@@ -17,6 +17,9 @@ pub struct Hardware {
     pub connection: f64,
     /// The share of the cost of serving that a worker can measure. The rest is the kernel's.
     pub serving_seen: f64,
+    /// Speeds are always a factor of two apart. With this, a few machines are far slower still, for good
+    /// or for a spell.
+    pub has_laggards: bool,
 }
 
 impl Hardware {
@@ -29,6 +32,7 @@ impl Hardware {
         call: 0.2e6,
         connection: 0.0,
         serving_seen: 1.0,
+        has_laggards: true,
     };
 
     /// One core, which also runs the tunnel that is its network. It is calibrated to a run on 999

@@ -109,7 +109,9 @@ struct Call {
 pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events: &mut Vec<Event>) {
     let (mut answered, mut made, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
     let passed = all.len() as u32 * all[0].hardware.step.as_millis() as u32;
-    if random.random_ratio(passed.min(MILLIS_BETWEEN_SPELLS), MILLIS_BETWEEN_SPELLS) {
+    let begins_a_spell =
+        random.random_ratio(passed.min(MILLIS_BETWEEN_SPELLS), MILLIS_BETWEEN_SPELLS);
+    if begins_a_spell && all[0].hardware.has_laggards {
         all[random.random_range(0..all.len())].slow_until = now + SPELL;
     }
     for machine in all.iter_mut().filter(|it| it.paused_until <= now) {
@@ -144,7 +146,8 @@ pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events:
 
 impl Machine {
     pub fn new(id: u32, hardware: Hardware, random: &mut Random) -> Self {
-        let health = if random.random_ratio(1, ONE_SICK_IN) { 1.0 / 3.0 } else { 1.0 };
+        let is_sick = random.random_ratio(1, ONE_SICK_IN) && hardware.has_laggards;
+        let health = if is_sick { 1.0 / 3.0 } else { 1.0 };
         let (speed, beat) = (health * random.random_range(0.5..1.0), Pace::default().beat);
         Self {
             id,
