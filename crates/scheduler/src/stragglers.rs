@@ -18,6 +18,7 @@ use crate::workers::Worker;
 const SHORTEST_STRAGGLER: Duration = Duration::from_millis(60);
 /// A straggler is raced only if it has this many times more to go than a new attempt would take.
 const SPECULATION_SPEEDUP: f64 = 1.25;
+const SPEEDUP_ON_A_HOLDER: f64 = 1.5;
 /// An attempt that has taken this many times the usual is raced, however close to its end it seems.
 const OVERDUE: f64 = 2.0;
 /// How much of the usual time must pass before an attempt's progress says anything.
@@ -94,29 +95,30 @@ impl StageEntry {
             && now - attempt.started_at >= SHORTEST_STRAGGLER
     }
 
-    /// As [`Self::lateness`], for a race between two holders of a scan's slice. Such a race sends no
-    /// bytes, and both their paces are known, so it can begin sooner.
-    pub fn lateness_on_a_holder(
+    /// The seconds that an attempt is expected still to take, if a speculative attempt would finish
+    /// well before it. `is_usable` says whether the query may run tasks on a worker.
+    pub fn lateness(
         &self,
         attempt: &Attempt,
         cx: &Context<'_>,
         is_usable: impl Fn(WorkerId, &Worker) -> bool,
     ) -> Option<f64> {
-        let is_known = self.timing.commits > 0 && self.locality.is_held(attempt.slice);
-        if !is_known || !self.may_be_raced(attempt, cx.now) {
+        if !self.may_be_raced(attempt, cx.now) {
             return None;
         }
-        let (left, other) = self.holders(cx, is_usable).race_between(attempt)?;
-        (left > other * SPECULATION_SPEEDUP).then_some(left)
-    }
-
-    /// The seconds that an attempt is expected still to take, if a speculative attempt would finish
-    /// well before it.
-    pub fn lateness(&self, attempt: &Attempt, cx: &Context<'_>) -> Option<f64> {
+        // The paces of a scan's holders are known, so a race between them can begin in mid-stage.
+        if self.timing.commits > 0 && self.locality.is_held(attempt.slice) {
+            let holders = self.holders(cx, is_usable);
+            if let Some((left, other)) = holders.race_between(attempt) {
+                let gains =
+                    left > other * SPEEDUP_ON_A_HOLDER && holders.outlasts_stage(left - other);
+                return gains.then_some(left);
+            }
+        }
         let (slice, age) = (&self.slices[attempt.slice], cx.now - attempt.started_at);
         let usual = self.usual(attempt.slice, self.timing.took.as_secs_f64());
         let usual = usual.or_else(|| self.guess(cx))?;
-        if !self.may_be_raced(attempt, cx.now) || age.as_secs_f64() < usual * WARMING_UP {
+        if age.as_secs_f64() < usual * WARMING_UP {
             return None;
         }
         let age = age.as_secs_f64();

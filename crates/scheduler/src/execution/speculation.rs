@@ -89,8 +89,7 @@ impl QueryExecution {
         let late = examined.filter(raceable).filter_map(|(_, attempt)| {
             let entry = self.ledger.stage(attempt.stage);
             let is_usable = |id, it: &Worker| self.may_use(cx, length, id, it);
-            let lateness = entry.lateness_on_a_holder(attempt, cx, is_usable);
-            let lateness = lateness.or_else(|| entry.lateness(attempt, cx));
+            let lateness = entry.lateness(attempt, cx, is_usable);
             Some((lateness.or_else(|| self.time_on_a_quiet_worker(cx, attempt))?, *attempt))
         });
         let mut late: Vec<_> = late.collect();

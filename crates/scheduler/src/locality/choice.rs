@@ -22,6 +22,8 @@ const SOONER_FROM_AFAR: f64 = 0.75;
 const WORTH_SENDING: f64 = 0.5;
 /// Until slices have committed, they are taken to need at least this share of what was planned.
 const TRUST_IN_PLANS: f64 = 0.25;
+/// A stage's holders have so long to show their pace before a stranger is thought of.
+const HOLDERS_FIRST_FOR: Duration = Duration::from_millis(30);
 /// A holder that gives a stage no slot at all may be read at any cost, once for each wait that is so many
 /// times that cost, and this long besides.
 const WAITED_FOR_A_COST: f64 = 10.0;
@@ -177,6 +179,9 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
             let slice = *locality.holders[*furthest_behind].owned.first()?;
             return stranger.is_idle().then_some(Choice::Run(slice, id));
         }
+        if locality.began_at.is_some_and(|at| self.cx.now < at + HOLDERS_FIRST_FOR) {
+            return None;
+        }
         let offers = owners.filter_map(|&owner| {
             let own = &locality.holders[owner];
             let slice = *own.owned.first()?;
@@ -230,20 +235,16 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         holders.filter_map(|&it| self.worker(it)).filter(|&(id, _)| id != attempt.worker)
     }
 
-    /// If `attempt` runs on a holder, and another is free or the stage would wait for it: the seconds that
-    /// the attempt still needs, and those that the other would.
+    /// If `attempt` runs on one of several holders: the seconds that it still needs, and those that
+    /// another would.
     pub fn race_between(&self, attempt: &Attempt) -> Option<(f64, f64)> {
         let (holders, now) = (&self.locality.slices[attempt.slice].holders, self.cx.now);
         let usual = self.usual * self.cx.workers.get(attempt.worker)?.slowness.factor();
         let mut runs = holders.iter().map(|&it| &self.locality.holders[it].progress);
         let left = runs.find_map(|it| it.left(attempt.slice, attempt.worker, usual, now))?;
-        let is_free = |holder: usize| self.locality.holders[holder].owned.is_empty();
-        let may_race = |&&it: &&usize| {
-            (self.outlasts_stage(left) || self.entry.stage.uncut() == 0 && is_free(it))
-                && self.worker(it).is_some_and(|it| it.0 != attempt.worker)
-        };
+        let is_other = |&&it: &&usize| self.worker(it).is_some_and(|it| it.0 != attempt.worker);
         let weight = self.locality.slices[attempt.slice].weight;
-        let others = holders.iter().filter(may_race).filter_map(|&it| self.outlook(it));
+        let others = holders.iter().filter(is_other).filter_map(|&it| self.outlook(it));
         let ends = others.map(|it| it.without_delay().end(weight, weight));
         Some((left, ends.min_by(f64::total_cmp)?))
     }
