@@ -79,6 +79,8 @@ pub struct Locality {
 struct HeldSlice {
     /// Those that have most of its rows, its first choice first.
     holders: Vec<usize>,
+    /// Those that have less. They can send their part, but would have to fetch the rest.
+    minor_holders: Vec<DiskId>,
     weight: f64,
     /// Set while it waits, if it has a holder.
     owner: Option<usize>,
@@ -105,9 +107,12 @@ impl Locality {
         let Some(scan) = &stage.scan else { return };
         let disks = stage.slices[added.clone()].iter().map(|planned| disks_of(scan, planned));
         let disks: Vec<_> = disks.collect();
-        if self.matters() || !disks.iter().all(Vec::is_empty) {
+        if self.matters() || !disks.iter().all(|it| it.0.is_empty()) {
             self.slices.resize_with(added.start, HeldSlice::default);
-            added.zip(disks).for_each(|(at, disks)| self.add_slice(disks, entries[at].weight));
+            for (slice, (disks, minor_holders)) in added.zip(disks) {
+                self.add_slice(disks, entries[slice].weight);
+                self.slices[slice].minor_holders = minor_holders;
+            }
         }
     }
 
@@ -279,8 +284,11 @@ impl Ledger {
     }
 }
 
-/// Of a slice that has many files, it asks only a few that are evenly spaced.
-fn disks_of(scan: &StageScan, PlannedSlice { positions, .. }: &PlannedSlice) -> Vec<DiskId> {
+/// Those that have half of a slice's rows or more, and the others. Of a slice that has many files, it asks only a few that are evenly spaced.
+fn disks_of(
+    scan: &StageScan,
+    PlannedSlice { positions, .. }: &PlannedSlice,
+) -> (Vec<DiskId>, Vec<DiskId>) {
     let has_many = positions.ranges().len() > FILES_ASKED as usize
         || scan.table.files().pieces(positions.ranges()).nth(FILES_ASKED as usize).is_some();
     let spaced = (0..FILES_ASKED)
@@ -297,7 +305,8 @@ fn disks_of(scan: &StageScan, PlannedSlice { positions, .. }: &PlannedSlice) -> 
             held.entry(holder.disk).or_insert((0, choice)).0 += rows;
         }
     }
-    let mut disks: Vec<_> = held.into_iter().filter(|(_, it)| 2 * it.0 >= all_rows).collect();
+    let mut disks = Vec::from_iter(held);
     disks.sort_by_key(|&(_, (rows, choice))| (std::cmp::Reverse(rows), choice));
-    disks.into_iter().map(|(disk, _)| disk).collect()
+    let (major, minor) = disks.split_at(disks.partition_point(|(_, it)| 2 * it.0 >= all_rows));
+    (major.iter().map(|it| it.0).collect(), minor.iter().map(|it| it.0).collect())
 }

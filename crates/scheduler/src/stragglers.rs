@@ -70,9 +70,12 @@ impl Slowness {
 }
 
 impl StageEntry {
-    /// Whether `worker` would end a slice before the stage ends without it.
-    pub fn suits(&self, worker: &Worker, slots: u32) -> bool {
-        worker.slowness.factor() < self.backlog() as f64 / f64::from(slots) + LAST_WAVE
+    /// Whether `worker` would end `slice` before the stage ends without it. Its slowness counts for more
+    /// on a large slice, and on one that has to share a slot.
+    pub fn suits(&self, worker: &Worker, slice: usize, slots: u32) -> bool {
+        let length = self.slices[slice].weight.max(1.0) * if worker.is_idle() { 1.0 } else { 2.0 };
+        let lag = (worker.slowness.factor() - 1.0) * length;
+        1.0 + lag < self.backlog() as f64 / f64::from(slots) + LAST_WAVE
     }
 
     /// The part of `total`, which is over the committed slices, that one like `slice` would have had.

@@ -275,7 +275,7 @@ impl QueryExecution {
         let wanted = |id, worker: &Worker| {
             is_usable(id, worker)
                 && self.exclusions.favours(id, cx.now)
-                && entry.suits(worker, cx.workers.slots())
+                && entry.suits(worker, first, cx.workers.slots())
         };
         let except = self.ledger.original_holder(entry, first);
         let free = self.free_worker(cx, wanted, has_room, except)?;

@@ -16,8 +16,8 @@ use crate::workers::{Liveness, Worker};
 
 /// A speculative attempt takes the core of a query only if that is due this many times later.
 const FAR_LATER: u32 = 16;
-/// On a holder it takes that of any query which is due later, once the first attempt is this many times
-/// longer from its end than a usual one takes.
+/// A race is urgent once the first attempt is this many times longer from its end than a usual one takes.
+/// On a holder, that of a short query then takes the core of any query which is due later.
 const FAR_BEHIND: f64 = 2.0;
 /// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
 const SHORTEST_TELLING: Duration = Duration::from_millis(10);
@@ -130,24 +130,27 @@ impl QueryExecution {
             let free = self.free_worker(cx, wanted, has_room, Some(attempt.worker));
             free.filter(|&it| Some(it) != original)
         };
-        if !entry.locality.is_held(attempt.slice) {
+        let holders = entry.holders(cx, |id, it: &Worker| self.may_use(cx, length, id, it));
+        if !entry.locality.is_held(attempt.slice) || holders.is_slight() {
             return Some((stranger()?, None));
         }
-        let holders = entry.holders(cx, |id, it: &Worker| self.may_use(cx, length, id, it));
-        let usual = entry.usual(attempt.slice, entry.timing.busy.as_secs_f64());
+        let usual = entry.usual(attempt.slice, entry.timing.took.as_secs_f64());
         let is_quiet = cx.workers.get(attempt.worker).is_some_and(|it| it.is_quiet(cx.now));
         let is_urgent = is_quiet || usual.is_none_or(|usual| left > FAR_BEHIND * usual);
-        let later = if is_urgent { 1 } else { FAR_LATER };
+        let later = if is_quiet || is_urgent && length != Length::Long { 1 } else { FAR_LATER };
         // The holder's own slices can be passed on, and the attempt's cannot.
         let goes_first = |it: &Worker| {
             let beside_slots = 1 + it.hello.slots as usize / 2;
-            is_urgent && holders.outlasts_stage(left) && it.has_room(1 + beside_slots, |_| false)
+            it.running.iter().all(|task| task.0 == self.term.query)
+                && is_urgent
+                && holders.outlasts_stage(left)
+                && it.has_room(1 + beside_slots, |_| false)
         };
         let has_room = |it: &Worker| has_room_from(it, later) || goes_first(it);
         if let Some((holder, _)) = holders.others(attempt).find(|(_, it)| has_room(it)) {
             return Some((holder, None));
         }
-        let (id, age) = (stranger()?, cx.now - attempt.started_at);
+        let (id, age) = (stranger().filter(|_| is_urgent)?, cx.now - attempt.started_at);
         let (loan, _) =
             holders.borrow(attempt.slice, cx.workers.get(id)?, Some(attempt.worker), age)?;
         Some((id, Some(loan)))

@@ -8,10 +8,11 @@ use std::time::Duration;
 use pivotwell_protocol::WorkerId;
 
 use super::progress::Outlook;
-use super::{Choice, LOOKAHEAD, Locality};
+use super::{Choice, HeldSlice, LOOKAHEAD, Locality};
 use crate::context::Context;
 use crate::ledger::{Attempt, StageEntry};
 use crate::serve_credit::Loan;
+use crate::stragglers::LAST_WAVE;
 use crate::workers::Worker;
 
 /// A slice leaves its owner only for a worker that would end it in this share of the time.
@@ -32,6 +33,7 @@ const LEAST_WAIT: f64 = 0.03;
 const SAMPLE: usize = 16;
 /// A holder chooses among so many of its own slices.
 const OWN_COMPARED: usize = 12;
+const SLIGHT_BYTES: f64 = 256e3;
 /// A stranger is offered the slices of so many of the holders that will end last.
 const LATEST_ASKED: usize = 8;
 /// A long scan keeps so many slices waiting for each worker. While a worker is idle for want of one
@@ -101,6 +103,12 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         has_room: impl Fn(&Worker) -> bool,
     ) -> Option<Choice> {
         let Self { cx, entry, locality, .. } = *self;
+        if self.is_slight() {
+            let holders = locality.slices[0].holders.iter().filter_map(|&it| self.worker(it));
+            let mut idle =
+                holders.filter(|(_, it)| it.is_idle() && it.slowness.factor() < LAST_WAVE);
+            return Some(Choice::Run(0, idle.next().map_or(free, |it| it.0)));
+        }
         if self.is_balancing_due() {
             let outlooks = (0..locality.holders.len()).map(|holder| self.outlook(holder));
             return Some(Choice::Balance(outlooks.collect()));
@@ -132,6 +140,16 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
             return Some(Choice::CutMore);
         }
         self.choose_for_stranger(free, stranger)
+    }
+
+    /// Whether the stage is one slice of so few bytes that it is as well run anywhere. Every query may
+    /// read the same small table, whose holders must not have to run them all. Its readers cache it.
+    pub fn is_slight(&self) -> bool {
+        let Self { entry, locality, .. } = *self;
+        entry.slices.len() == 1
+            && entry.stage.uncut() == 0
+            && locality.is_held(0)
+            && locality.bytes_of(&entry.stage, 0) < SLIGHT_BYTES
     }
 
     fn is_balancing_due(&self) -> bool {
@@ -212,19 +230,18 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
             || cx.workers.cost_calibration.expect(entry.stage.usual).mul_f64(TRUST_IN_PLANS);
         let computing = locality.slices[slice].weight * locality.usual_pace(planned, cx.now);
         let sending = credits.cost_of_sending(locality.bytes_of(&entry.stage, slice), cx.now);
-        if sending > WORTH_SENDING * computing
-            && waited.as_secs_f64() < WAITED_FOR_A_COST * sending + LEAST_WAIT
-        {
-            return None;
-        }
-        let disks = locality.slices[slice].holders.iter().map(|&it| locality.holders[it].disk);
-        let holders = disks.filter_map(|disk| cx.workers.with_disk(disk));
-        let loans = holders.filter(|(_, it)| it.takes_work() && !it.is_quiet(cx.now)).filter_map(
-            |(id, it)| {
-                let loan = credits.ask(id, it.hello.slots, sending / computing, cx.now)?;
-                Some(((Some(id) == late, it.slowness.class(), credits.lent_by(id)), loan))
-            },
-        );
+        let is_worth_it = sending <= WORTH_SENDING * computing
+            || waited.as_secs_f64() >= WAITED_FOR_A_COST * sending + LEAST_WAIT;
+        let HeldSlice { holders, minor_holders, .. } = &locality.slices[slice];
+        let disks = holders.iter().map(|&it| &locality.holders[it].disk).chain(minor_holders);
+        let loans = disks.filter_map(|&disk| {
+            let (id, it) = cx.workers.with_disk(disk)?;
+            // A race that reads from another holder adds nothing to the late one's load.
+            let is_asked = is_worth_it || late.is_some_and(|late| late != id);
+            let loan = credits.ask(id, it.hello.slots, sending / computing, cx.now)?;
+            let order = (Some(id) == late, it.slowness.class(), credits.lent_by(id));
+            (is_asked && it.takes_work() && !it.is_quiet(cx.now)).then_some((order, loan))
+        });
         let (_, loan) = loans.min_by_key(|it| it.0)?;
         Some((loan, (computing + sending) * stranger.slowness.factor()))
     }

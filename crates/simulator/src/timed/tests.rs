@@ -2,6 +2,7 @@
 
 mod faults;
 mod stripes;
+mod tails;
 
 use super::*;
 

@@ -1,0 +1,40 @@
+//! Joins in place on machines for which sending a row costs three times as much as scanning it.
+
+use super::*;
+
+const SETUP: Setup = Setup { workers: 64, rows_a_worker: 110_000_000, seed: 0 };
+const STEADY: Hardware = Hardware { has_laggards: false, ..Hardware::RENTED };
+
+#[test]
+fn uneven_machines_end_together_with_their_own_files() {
+    for slots in [1, 4] {
+        let setup = Setup { rows_a_worker: SETUP.rows_a_worker * u64::from(slots), ..SETUP };
+        let tail = Cluster::of(setup, Hardware { slots, ..STEADY }).tail_of(Kind::InPlace);
+        assert!(tail.over_ideal < 1.2 && tail.share() < 0.1 && tail.remote < 0.02, "{tail:?}");
+    }
+}
+
+#[test]
+fn a_slow_holder_keeps_working_and_gets_no_readers() {
+    let mut cluster = Cluster::of(SETUP, STEADY);
+    cluster.strike(20, Fault::Slow(10.0));
+    let tail = cluster.tail_of(Kind::InPlace);
+    let Meter { sent, useful_work, .. } = cluster.meters()[20];
+    assert!(sent.0 < 100_000 && useful_work > 0.0, "{sent} sent, {useful_work} done");
+    assert!(tail.over_ideal < 1.3, "{tail:?}");
+}
+
+#[test]
+fn the_files_of_a_lost_worker_are_shared_out_round_the_ring() {
+    let mut cluster = Cluster::of(SETUP, STEADY);
+    cluster.strike(20, Fault::Kill);
+    let tail = cluster.tail_of(Kind::InPlace);
+    assert!(tail.over_ideal < 1.25 && tail.remote < 0.02, "{tail:?}");
+}
+
+#[test]
+fn costly_rows_of_a_few_holders_are_spread_over_strangers() {
+    let hardware = Hardware { row_cost: 5.0, sending_over_scanning: 0.01, ..STEADY };
+    let tail = Cluster::of(Setup { workers: 32, ..SETUP }, hardware).tail_of(Kind::Month);
+    assert!(tail.over_ideal < 1.5 && tail.remote > 0.3, "{tail:?}");
+}
