@@ -11,6 +11,10 @@ use crate::table_rows::Extent;
 
 /// With fewer, a stripe would make a file that is too small to scan well.
 const FEWEST_STRIPE_ROWS: u64 = 100_000;
+/// From so many workers on, matching rows hardly ever share a disk by chance, and reading them from afar
+/// costs more than small files do.
+const MANY_WORKERS: usize = 16;
+const FEWEST_STRIPE_ROWS_ON_MANY: u64 = 16_000;
 /// More laps spread a range of the table over more workers, and need a larger table. A small cluster
 /// takes half of the most.
 const SMALL_CLUSTER: usize = 64;
@@ -29,9 +33,11 @@ impl Slicer<'_> {
         let laps = Stripe::MOST_LAPS / if workers > SMALL_CLUSTER { 1 } else { 2 };
         let (stripes, rows) = (workers.max(1) * usize::from(laps), scan.rows.len());
         let count = count.next_multiple_of(stripes);
+        let fewest =
+            if workers < MANY_WORKERS { FEWEST_STRIPE_ROWS } else { FEWEST_STRIPE_ROWS_ON_MANY };
         let is_worthwhile = self.filing() == Some(Filing::Stored)
             && workers > 1
-            && rows >= FEWEST_STRIPE_ROWS * stripes as u64
+            && rows >= fewest * stripes as u64
             && count <= self.at_most
             && count.max(extent.files) <= MOST_SLICES;
         if !is_worthwhile || !self.is_plain_load(scan) {

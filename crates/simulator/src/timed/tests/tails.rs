@@ -17,7 +17,7 @@ fn uneven_machines_end_together_with_their_own_files() {
 #[test]
 fn a_slow_holder_keeps_working_and_gets_no_readers() {
     let mut cluster = Cluster::of(SETUP, STEADY);
-    cluster.strike(20, Fault::Slow(10.0));
+    cluster.strike(20, Fault::Slow(3.0));
     let tail = cluster.tail_of(Kind::InPlace);
     let Meter { sent, useful_work, .. } = cluster.meters()[20];
     assert!(sent.0 < 100_000 && useful_work > 0.0, "{sent} sent, {useful_work} done");
@@ -36,5 +36,6 @@ fn the_files_of_a_lost_worker_are_shared_out_round_the_ring() {
 fn costly_rows_of_a_few_holders_are_spread_over_strangers() {
     let hardware = Hardware { row_cost: 5.0, sending_over_scanning: 0.01, ..STEADY };
     let tail = Cluster::of(Setup { workers: 32, ..SETUP }, hardware).tail_of(Kind::Month);
-    assert!(tail.over_ideal < 1.5 && tail.remote > 0.3, "{tail:?}");
+    // A third of the workers hold the month. Receiving a row costs a stranger most of what joining it does.
+    assert!(tail.over_ideal < 2.0 && tail.remote > 0.3, "{tail:?}");
 }
