@@ -12,9 +12,9 @@ use crate::table_rows::Extent;
 /// With fewer, a stripe would make a file that is too small to scan well.
 const FEWEST_STRIPE_ROWS: u64 = 100_000;
 /// From so many workers on, matching rows hardly ever share a disk by chance, and reading them from afar
-/// costs more than small files do.
+/// costs more than small files do. A task that writes fewer rows still does not set its strays apart.
 const MANY_WORKERS: usize = 16;
-const FEWEST_STRIPE_ROWS_ON_MANY: u64 = 16_000;
+const FEWEST_STRIPE_ROWS_ON_MANY: u64 = 32_768;
 /// More laps spread a range of the table over more workers, and need a larger table. A small cluster
 /// takes half of the most.
 const SMALL_CLUSTER: usize = 64;
