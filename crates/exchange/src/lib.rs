@@ -35,8 +35,10 @@ mod run;
 mod size;
 mod sources;
 mod store;
+mod strings;
 mod texts;
 mod unpack;
+mod uuids;
 mod wire;
 mod writer;
 

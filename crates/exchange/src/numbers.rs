@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
+use pivotwell_runtime::simd;
 use serde::{Deserialize, Serialize};
 
 const WORD_BYTES: usize = size_of::<u64>();
@@ -86,13 +87,46 @@ impl Numbers {
             let bit = numbers.first_bit + row * numbers.width;
             // SAFETY: `bit` is below the end of the rows' bits, after which a word is spare.
             let word = unsafe { bytes.as_ptr().add(bit / 8).cast::<[u8; WORD_BYTES]>().read() };
-            convert(numbers.value(word, bit))
+            numbers.value(word, bit)
         };
-        // The first arm compiles to a loop without the multiplication.
+        // The first arm compiles to loops without the multiplication.
         match self.factor {
-            1 => out.extend(rows.clone().map(|row| read(Self { factor: 1, ..self }, row))),
-            _ => out.extend(rows.clone().map(|row| read(self, row))),
+            1 => Self { factor: 1, ..self }.unpack_all(bytes, rows.clone(), out, convert, read),
+            _ => self.unpack_all(bytes, rows.clone(), out, convert, read),
         }
+    }
+
+    /// Narrow numbers are unpacked eight at a time, from the first that begins a byte.
+    #[inline(always)]
+    fn unpack_all<T>(
+        self,
+        bytes: &[u8],
+        mut rows: Range<usize>,
+        out: &mut Vec<T>,
+        convert: impl Fn(i64) -> T,
+        read: impl Fn(Self, usize) -> i64,
+    ) {
+        const GROUPS: usize = 32;
+        let begins_a_byte = |&row: &usize| self.bits(&(row..row)).start.is_multiple_of(8);
+        if let Some(aligned) = rows.clone().take(8).find(begins_a_byte)
+            && rows.len() >= GROUPS
+            && self.width <= 32
+        {
+            out.extend((rows.start..aligned).map(|row| convert(read(self, row))));
+            rows.start = aligned;
+            let mut groups = [[0; 8]; GROUPS];
+            loop {
+                let (packed, wanted) = (&bytes[self.bits(&rows).start / 8..], rows.len() / 8);
+                let count = simd::unpack(packed, self.width, &mut groups[..wanted.min(GROUPS)]);
+                let distances = groups[..count].as_flattened().iter();
+                out.extend(distances.map(|&distance| convert(self.at_distance(distance.into()))));
+                rows.start += 8 * count;
+                if count < GROUPS {
+                    break;
+                }
+            }
+        }
+        out.extend(rows.map(|row| convert(read(self, row))));
     }
 
     /// Appends the numbers at `rows`, which are all 0 or 1, to `out`.
@@ -123,7 +157,11 @@ impl Numbers {
     #[inline(always)]
     fn value(self, word: [u8; WORD_BYTES], bit: usize) -> i64 {
         let mask = !u64::MAX.unbounded_shl(self.width as u32);
-        let distance = u64::from_le_bytes(word) >> (bit % 8) & mask;
+        self.at_distance(u64::from_le_bytes(word) >> (bit % 8) & mask)
+    }
+
+    #[inline(always)]
+    fn at_distance(self, distance: u64) -> i64 {
         self.least.wrapping_add((distance as i64).wrapping_mul(self.factor))
     }
 }
@@ -215,7 +253,8 @@ mod tests {
     fn any_stretch_of_any_numbers_comes_back() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for case in 0..20_000 {
-            let (count, shift) = (random.random_range(1..200), case % 65);
+            let (count, shift) =
+                (random.random_range(1..[200, 700][case as usize % 9 / 8]), case % 65);
             let base = [0, i64::MIN, i64::MAX, random.random()][case as usize % 4];
             let factor = [1, 1, 0, -6, 1_000_000, 1 << 62, i64::MIN][case as usize % 7];
             let draw = |_| base.wrapping_add(random.random::<u64>().unbounded_shr(shift) as i64);

@@ -1,5 +1,6 @@
 //! Rows in their narrow form: numbers, times and booleans as [`Numbers`], a few short words as their
-//! codes, and other strings as [`Texts`]. Any other column stays a plain flat array.
+//! codes, [`Uuids`] as their bits, and other strings as [`Texts`].
+//! Any other column stays a plain flat array.
 //!
 //! A stretch is copied or unpacked without the rows around it. So rows are packed once, by their
 //! writer, pass through memory, disk and the wire as they are, and are unpacked once, by their reader.
@@ -12,12 +13,14 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use pivotwell_runtime::batch::batch_of;
+use pivotwell_runtime::uuids::TEXT_BYTES;
 use pivotwell_runtime::views::INLINE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::numbers::Numbers;
 use super::size::array_bytes;
 use super::texts::Texts;
+use super::uuids::{UUID_BYTES, Uuids};
 
 const VIEW_BYTES: usize = size_of::<u128>();
 /// About what a page's header says of one coded column of one stretch, and of a plain one.
@@ -87,6 +90,7 @@ pub(super) enum Values {
         count: usize,
         longest: usize,
     },
+    Uuids(Uuids),
 }
 
 impl Codes {
@@ -99,6 +103,7 @@ impl Codes {
                 high: high.copy(bytes, rows, out),
             },
             Values::Texts(texts) => Values::Texts(texts.copy(bytes, rows, out)),
+            Values::Uuids(uuids) => Values::Uuids(uuids.copy(bytes, rows, out)),
             Values::Words { codes, dictionary, count, longest } => {
                 let dictionary = dictionary.copy(bytes, &(0..count), out);
                 Values::Words { codes: codes.copy(bytes, rows, out), dictionary, count, longest }
@@ -155,6 +160,7 @@ impl Packed {
                 Values::Texts(texts) => {
                     rows.len() * VIEW_BYTES + texts.span(&self.bytes, rows).len()
                 }
+                Values::Uuids(_) => rows.len() * (VIEW_BYTES + TEXT_BYTES),
                 Values::Words { longest: ..=INLINE_BYTES, .. } => rows.len() * VIEW_BYTES,
                 Values::Words { longest, .. } => rows.len() * (VIEW_BYTES + longest),
             },
@@ -173,6 +179,7 @@ impl Packed {
                 low.packed_bytes(rows.len()) + high.packed_bytes(rows.len())
             }
             Values::Texts(texts) => texts.packed_bytes(&self.bytes, rows),
+            Values::Uuids(_) => rows.len() * UUID_BYTES,
         };
         values + valid.map_or(0, |valid| valid.packed_bytes(rows.len()))
     }

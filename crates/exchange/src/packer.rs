@@ -1,7 +1,7 @@
 //! Collects rows in narrow columns while they are in the cache, and packs them in any order.
 //!
 //! A column starts each run in its narrowest form, and widens at the first value that does not fit:
-//! words become texts, and 32-bit numbers take 64 bits and then 128.
+//! words become UUIDs or texts, and 32-bit numbers take 64 bits and then 128.
 
 use arrow::array::{
     Array, ArrayRef, AsArray, Int64Array, NullBufferBuilder, RecordBatch, UInt32Array,
@@ -12,13 +12,12 @@ use arrow::error::ArrowError;
 use pivotwell_runtime::batch::cast_strictly;
 use pivotwell_runtime::bits::fill_nulls;
 use pivotwell_runtime::narrow::try_extend;
-use pivotwell_runtime::views::Views;
-use pivotwell_runtime::words::Words;
 
 use super::flat;
 use super::numbers::{Number, Numbers};
 use super::packed::{Codes, Column, Packed, Storage, Values};
-use super::texts::{SPARE_BYTES, TextsBuilder};
+use super::strings::StringsBuilder;
+use super::texts::SPARE_BYTES;
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
@@ -38,8 +37,7 @@ struct ColumnPacker {
 
 enum Collected {
     Numbers(NumbersBuilder),
-    /// The rows are in the words if there are any, and otherwise in the texts.
-    Strings(Option<Words>, TextsBuilder),
+    Strings(Box<StringsBuilder>),
     /// Flat arrays, and their bytes.
     Plain(Vec<ArrayRef>, usize),
 }
@@ -129,7 +127,7 @@ impl ColumnPacker {
             Storage::Bits | Storage::Numbers { .. } => {
                 Collected::Numbers(NumbersBuilder::default())
             }
-            Storage::Strings => Collected::Strings(Some(Words::default()), TextsBuilder::default()),
+            Storage::Strings => Collected::Strings(Box::default()),
             Storage::Plain => Collected::Plain(Vec::new(), 0),
         };
         Self { values, valid: NullBufferBuilder::new(0) }
@@ -148,18 +146,8 @@ impl ColumnPacker {
                 return Ok(());
             }
             Collected::Numbers(numbers) => numbers.push(array, nulls),
-            Collected::Strings(words, texts) => {
-                let strings = cast_strictly(array, &flat::viewed(flat))?;
-                let views = Views::new(&strings);
-                if !words.as_mut().is_some_and(|words| words.try_push(&views)) {
-                    if let Some(mut words) = words.take() {
-                        let codes = words.take_codes().into_iter().map(usize::from);
-                        codes.for_each(|code| texts.push(&words.dictionary()[code]));
-                    }
-                    texts.push_views(&views);
-                    let total = texts.bytes().0;
-                    i32::try_from(total).map_err(|_| ArrowError::OffsetOverflowError(total))?;
-                }
+            Collected::Strings(strings) => {
+                strings.push(&cast_strictly(array, &flat::viewed(flat))?, &self.valid)?
             }
         }
         match nulls {
@@ -173,10 +161,7 @@ impl ColumnPacker {
     fn bytes(&self) -> (usize, usize) {
         let (used, allocated) = match &self.values {
             Collected::Numbers(numbers) => numbers.bytes(),
-            Collected::Strings(words, texts) => {
-                let (words, texts) = (words.as_ref().map_or((0, 0), Words::bytes), texts.bytes());
-                (words.0 + texts.0, words.1 + texts.1)
-            }
+            Collected::Strings(strings) => strings.bytes(),
             Collected::Plain(_, bytes) => (*bytes, *bytes),
         };
         (used + self.valid.len().div_ceil(8), allocated + self.valid.allocated_size())
@@ -192,18 +177,7 @@ impl ColumnPacker {
                 return flat::copy(&pieces).map(Column::Plain);
             }
             Collected::Numbers(numbers) => numbers.pack(order, out),
-            Collected::Strings(words, texts) => match words.replace(Words::default()) {
-                None => Values::Texts(texts.pack(order, out)),
-                Some(mut words) => {
-                    let (codes, mut dictionary) = (words.take_codes(), TextsBuilder::default());
-                    words.dictionary().iter().for_each(|word| dictionary.push(word));
-                    let (count, longest) = (words.dictionary().len(), dictionary.longest());
-                    let (most, code) = (count.saturating_sub(1), |row| codes[row as usize].into());
-                    let codes = Numbers::pack_unsigned(most as u64, order, code, out);
-                    let dictionary = dictionary.pack(&Vec::from_iter(0..count as u32), out);
-                    Values::Words { codes, dictionary, count, longest }
-                }
-            },
+            Collected::Strings(strings) => strings.pack(order, out),
         };
         let valid = self.valid.finish().map(|valid| {
             let bits = valid.validity();

@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
-use arrow::array::{
-    Array, ArrowNativeTypeOp, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch,
-};
+use arrow::array::{Array, ArrowNativeTypeOp, AsArray, GenericByteViewArray, RecordBatch};
 use arrow::datatypes::{ByteViewType, DataType};
+use pivotwell_runtime::views::measure;
 
 /// The bytes that `batch` would take in memory if it were copied to arrays of its own.
 pub fn compact_bytes(batch: &RecordBatch) -> usize {
@@ -71,8 +70,7 @@ fn long_bytes<T: ByteViewType>(array: &GenericByteViewArray<T>, rows: Range<usiz
     if array.data_buffers().is_empty() {
         return 0;
     }
-    let lengths = array.views()[rows].iter().map(|&view| view as u32);
-    lengths.map(|length| if length > MAX_INLINE_VIEW_LEN { length as usize } else { 0 }).sum()
+    measure(&array.views()[rows]).0
 }
 
 /// The most that a batch, a page or a block may hold. One row is always allowed.

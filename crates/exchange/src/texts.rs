@@ -3,12 +3,13 @@
 //! The strings lie end to end. Where each begins is stored as its distance from where it would begin
 //! if all were equally long. That takes about a byte and a half, and nothing for keys of a fixed width.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use arrow::array::MAX_INLINE_VIEW_LEN;
 use arrow::buffer::Buffer;
 use pivotwell_runtime::prefetch::{AHEAD, prefetch};
-use pivotwell_runtime::views::{INLINE_BYTES, Views, pointee};
+use pivotwell_runtime::views::{INLINE_BYTES, Views, measure};
 use serde::{Deserialize, Serialize};
 
 use super::numbers::{Numbers, extremes};
@@ -77,7 +78,7 @@ impl Strings<'_> {
 
     /// The bytes of those that do not fit in their views.
     pub fn long_bytes(&self) -> usize {
-        let long = |(_, length)| if length > MAX_INLINE_VIEW_LEN { length } else { 0 };
+        let long = |(_, length)| length * u32::from(length > MAX_INLINE_VIEW_LEN);
         self.places().map(long).sum::<u32>() as usize
     }
 
@@ -93,10 +94,10 @@ impl Strings<'_> {
                 view(&bytes[start as usize..], length, start.wrapping_add(moved_by))
             }));
         }
+        let mut texts = Appender::new(data, long_bytes);
         views.extend(self.places().map(|(start, length)| {
-            let (rest, offset) = (&bytes[start as usize..], data.len() as u32);
-            let is_long = length > MAX_INLINE_VIEW_LEN;
-            append::<SPARE_BYTES>(data, rest, length as usize * usize::from(is_long));
+            let (rest, offset) = (&bytes[start as usize..], texts.end as u32);
+            texts.append::<32>(rest, select_unpredictable(length > MAX_INLINE_VIEW_LEN, length, 0));
             view(rest, length, offset)
         }));
     }
@@ -120,20 +121,48 @@ fn view(rest: &[u8], length: u32, offset: u32) -> u128 {
     }
     let word = rest.first_chunk().map_or_else(|| padded(rest), |it| u128::from_le_bytes(*it));
     let kept = word & KEPT[(length as usize).min(INLINE_BYTES + 1)];
-    let offset = std::hint::select_unpredictable(length > MAX_INLINE_VIEW_LEN, offset, 0);
+    let offset = select_unpredictable(length > MAX_INLINE_VIEW_LEN, offset, 0);
     u128::from(offset) << 96 | kept << 32 | u128::from(length)
 }
 
-/// Appends the first `length` bytes of `rest`. Copying a whole block saves a call and its branches.
-#[inline(always)]
-fn append<const BLOCK: usize>(out: &mut Vec<u8>, rest: &[u8], length: usize) {
-    match rest.first_chunk::<BLOCK>() {
-        Some(block) if length <= BLOCK => {
-            let end = out.len() + length;
-            out.extend_from_slice(block);
-            out.truncate(end);
+/// Appends strings to a vector, whose length is set when this is dropped.
+struct Appender<'a> {
+    out: &'a mut Vec<u8>,
+    /// Copies of the vector's parts, which can stay in registers.
+    start: *mut u8,
+    capacity: usize,
+    end: usize,
+}
+
+impl<'a> Appender<'a> {
+    /// For strings of at most so many `bytes` in all.
+    fn new(out: &'a mut Vec<u8>, bytes: usize) -> Self {
+        out.reserve(bytes + SPARE_BYTES);
+        Self { start: out.as_mut_ptr(), capacity: out.capacity(), end: out.len(), out }
+    }
+
+    /// Appends the first `length` bytes of `rest`. Copying a whole block saves a call and its branches.
+    #[inline(always)]
+    fn append<const BLOCK: usize>(&mut self, rest: &[u8], length: u32) {
+        let length = length as usize;
+        assert!(self.end + length + BLOCK <= self.capacity, "there is room for the strings");
+        // SAFETY: the vector has room for the longer of the two copies, and `rest` is not its own.
+        unsafe {
+            let to = self.start.add(self.end);
+            match rest.first_chunk::<BLOCK>() {
+                Some(block) if length <= BLOCK => to.cast::<[u8; BLOCK]>().write(*block),
+                _ => to.copy_from_nonoverlapping(rest[..length].as_ptr(), length),
+            }
         }
-        _ => out.extend_from_slice(&rest[..length]),
+        self.end += length;
+    }
+}
+
+impl Drop for Appender<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        // SAFETY: each byte up to `end` was there before, or has been appended.
+        unsafe { self.out.set_len(self.end) }
     }
 }
 
@@ -158,32 +187,32 @@ impl TextsBuilder {
     }
 
     pub fn push_views(&mut self, Views { views, buffers }: &Views) {
-        let lengths = views.iter().map(|&view| view as u32 as usize);
-        let (total, longest) = lengths.fold((0, 0), |all, it| (all.0 + it, it.max(all.1)));
-        self.bytes.reserve(total + SPARE_BYTES);
+        let (long_bytes, longest) = measure(views);
         self.longest = self.longest.max(longest);
+        let no_texts = [Buffer::default()];
+        let buffers = if buffers.is_empty() { &no_texts } else { *buffers };
+        let is_short = |view: &&u128| **view as u32 <= MAX_INLINE_VIEW_LEN;
+        let bytes = long_bytes + views.iter().filter(is_short).count() * longest.min(INLINE_BYTES);
         match longest {
-            ..=16 => self.push_in_blocks::<16>(views, buffers),
-            17..=32 => self.push_in_blocks::<32>(views, buffers),
-            _ => self.push_in_blocks::<SPARE_BYTES>(views, buffers),
+            ..=16 => self.push_in_blocks::<16>(views, buffers, bytes),
+            17..=32 => self.push_in_blocks::<32>(views, buffers, bytes),
+            _ => self.push_in_blocks::<SPARE_BYTES>(views, buffers, bytes),
         }
     }
 
-    fn push_in_blocks<const BLOCK: usize>(&mut self, views: &[u128], buffers: &[Buffer]) {
-        // A local vector's length stays in a register.
-        let mut bytes = std::mem::take(&mut self.bytes);
+    fn push_in_blocks<const BLOCK: usize>(
+        &mut self,
+        views: &[u128],
+        buffers: &[Buffer],
+        most_bytes: usize,
+    ) {
         let first = self.starts.len();
         self.starts.resize(first + views.len(), 0);
-        for (end, &view) in self.starts[first..].iter_mut().zip(views) {
-            match view as u32 as usize {
-                short @ ..=INLINE_BYTES => {
-                    append::<16>(&mut bytes, &(view >> 32).to_le_bytes(), short)
-                }
-                long => append::<BLOCK>(&mut bytes, pointee(view, buffers), long),
-            }
-            *end = bytes.len() as u32;
+        let mut texts = Appender::new(&mut self.bytes, most_bytes);
+        for (row, end) in self.starts[first..].iter_mut().enumerate() {
+            texts.append::<BLOCK>(Views::onward(views, buffers, row), views[row] as u32);
+            *end = texts.end as u32;
         }
-        self.bytes = bytes;
     }
 
     pub fn longest(&self) -> usize {
@@ -221,24 +250,26 @@ impl TextsBuilder {
         slope: usize,
         out: &mut Vec<u8>,
     ) -> Vec<i64> {
-        let (starts, source, mut bytes) = (&self.starts[..], &self.bytes[..], std::mem::take(out));
-        let (mut deviations, mut even) = (vec![bytes.len() as i64; order.len() + 1], 0);
-        // The places come first, in a loop of their own, so that each string can be fetched ahead.
-        let place = |&row: &u32| (starts[row as usize + 1], starts[row as usize]);
-        let mut places = Vec::with_capacity(order.len() + AHEAD);
-        places.extend(order.iter().map(place));
-        places.extend([(0, 0); AHEAD]);
-        for ((deviation, place), later) in
-            deviations[1..].iter_mut().zip(&places).zip(&places[AHEAD..])
-        {
-            prefetch(source, later.1 as usize);
-            prefetch(source, later.1 as usize + BLOCK - 1);
-            let (end, start) = (place.0 as usize, place.1 as usize);
-            append::<BLOCK>(&mut bytes, &source[start..], end - start);
+        let (starts, source) = (&self.starts[..], &self.bytes[..]);
+        let mut texts = Appender::new(out, source.len() - SPARE_BYTES);
+        let (mut deviations, mut even) = (Vec::with_capacity(order.len() + 1), 0);
+        deviations.push(texts.end as i64);
+        // A string's place is fetched ahead, and then its bytes.
+        let rows = (0..order.len()).map(|at| {
+            if let Some(later) = order.get(at..at + AHEAD) {
+                prefetch(starts, later[AHEAD - 1] as usize);
+                let start = starts[later[AHEAD / 2] as usize] as usize;
+                prefetch(source, start);
+                prefetch(source, start + BLOCK - 1);
+            }
+            order[at] as usize
+        });
+        for row in rows {
+            let (end, start) = (starts[row + 1], starts[row]);
+            texts.append::<BLOCK>(&source[start as usize..], end - start);
             even += slope;
-            *deviation = bytes.len() as i64 - (even >> 16) as i64;
+            deviations.push(texts.end as i64 - (even >> 16) as i64);
         }
-        *out = bytes;
         deviations
     }
 }

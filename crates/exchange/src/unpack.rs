@@ -14,11 +14,14 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use pivotwell_runtime::batch::{batch_of, cast_strictly};
+use pivotwell_runtime::uuids;
+use pivotwell_runtime::views::measure;
 
 use super::flat;
 use super::numbers::Numbers;
 use super::packed::{Codes, Column, Storage, Stretch, Values};
 use super::texts::{SPARE_BYTES, Strings};
+use super::uuids::UUID_BYTES;
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
@@ -161,52 +164,77 @@ fn numbers(pieces: &[Piece<'_>], flat: &DataType) -> Result<ArrayRef> {
     Ok(make_array(data.nulls(nulls(pieces)).build()?))
 }
 
-/// A piece's strings. Of words, they are the dictionary, and come with each row's code.
-fn strings_of<'a>(piece: &Piece<'a>) -> Result<(Strings<'a>, Option<Numbers>)> {
-    let &Piece { column, bytes, rows } = piece;
-    match column {
-        Column::Coded(codes) => match codes.values {
-            Values::Texts(texts) => Ok((texts.unpack(bytes, rows), None)),
-            Values::Words { codes, dictionary, count, .. } => {
-                Ok((dictionary.unpack(bytes, &(0..count)), Some(codes)))
+/// A piece's strings, in the form in which they were packed.
+enum Spelling<'a> {
+    Texts(Strings<'a>),
+    /// The dictionary, and each row's code.
+    Words(Strings<'a>, Numbers),
+    Uuids(&'a [[u8; UUID_BYTES]]),
+}
+
+impl<'a> Spelling<'a> {
+    fn of(piece: &Piece<'a>) -> Result<Self> {
+        let &Piece { column, bytes, rows } = piece;
+        match column {
+            Column::Coded(codes) => match codes.values {
+                Values::Texts(texts) => Ok(Self::Texts(texts.unpack(bytes, rows))),
+                Values::Words { codes, dictionary, count, .. } => {
+                    Ok(Self::Words(dictionary.unpack(bytes, &(0..count)), codes))
+                }
+                Values::Uuids(uuids) => Ok(Self::Uuids(uuids.at(bytes, rows))),
+                Values::Numbers(_) | Values::WideNumbers { .. } => Err(misfit()),
+            },
+            Column::Plain(array) => {
+                let text =
+                    array.as_string_opt::<i32>().map(|it| (it.value_offsets(), it.value_data()));
+                let binary = array.as_binary_opt().map(|it| (it.value_offsets(), it.value_data()));
+                let (starts, bytes) = text.or(binary).ok_or_else(misfit)?;
+                let starts = starts[rows.start..=rows.end].iter().map(|&it| it as u32).collect();
+                Ok(Self::Texts(Strings { starts, bytes }))
             }
-            Values::Numbers(_) | Values::WideNumbers { .. } => Err(misfit()),
-        },
-        Column::Plain(array) => {
-            let text = array.as_string_opt::<i32>().map(|it| (it.value_offsets(), it.value_data()));
-            let binary = array.as_binary_opt().map(|it| (it.value_offsets(), it.value_data()));
-            let (starts, bytes) = text.or(binary).ok_or_else(misfit)?;
-            let starts = starts[rows.start..=rows.end].iter().map(|&start| start as u32).collect();
-            Ok((Strings { starts, bytes }, None))
+        }
+    }
+
+    fn long_bytes(&self) -> usize {
+        match self {
+            Self::Texts(strings) | Self::Words(strings, _) => strings.long_bytes(),
+            Self::Uuids(words) => {
+                let present = words.iter().filter(|it| u128::from_le_bytes(**it) != uuids::NO_UUID);
+                present.count() * uuids::TEXT_BYTES
+            }
         }
     }
 }
 
 fn strings<V: ByteViewType>(pieces: &[Piece<'_>]) -> Result<ArrayRef> {
-    let strings = pieces.iter().map(strings_of).collect::<Result<Vec<_>>>()?;
-    let total: usize = strings.iter().map(|(strings, _)| strings.long_bytes()).sum();
+    let spellings = pieces.iter().map(Spelling::of).collect::<Result<Vec<_>>>()?;
+    let total: usize = spellings.iter().map(Spelling::long_bytes).sum();
     i32::try_from(total).map_err(|_| ArrowError::OffsetOverflowError(total))?;
 
     let mut data = Vec::with_capacity(if total == 0 { 0 } else { total + SPARE_BYTES });
     let (mut views, mut words) = (Vec::with_capacity(count_rows(pieces)), Vec::new());
-    for (piece, (strings, codes)) in pieces.iter().zip(&strings) {
-        match codes {
-            None => strings.append_views(&mut views, &mut data),
-            Some(codes) => {
+    for (piece, spelling) in pieces.iter().zip(&spellings) {
+        match spelling {
+            Spelling::Texts(strings) => strings.append_views(&mut views, &mut data),
+            Spelling::Words(dictionary, codes) => {
                 words.clear();
-                strings.append_views(&mut words, &mut data);
+                dictionary.append_views(&mut words, &mut data);
                 let words = words.as_slice();
                 codes.unpack(piece.bytes, piece.rows, &mut views, |code| words[code as usize]);
             }
+            Spelling::Uuids(words) => {
+                let words = words.iter().map(|&word| u128::from_le_bytes(word));
+                uuids::append_views(words, &mut views, &mut data)
+            }
         }
     }
+    // A few rows may use little of the dictionaries that came with them.
+    let is_wasteful = !words.is_empty() && total > 0 && measure(&views).0 < total;
     let buffers: Vec<Buffer> = if total == 0 { vec![] } else { vec![data.into()] };
     // SAFETY: each view holds, or points in buffer 0 to, one whole value of an array of the same
-    // native type, with the right prefix and zeros after a short value. Values that came from the
-    // disk or from another node have passed their checksum.
+    // native type or a UUID, with the right prefix and zeros after a short value. Values that came
+    // from the disk or from another node have passed their checksum.
     let array =
         unsafe { GenericByteViewArray::<V>::new_unchecked(views.into(), buffers, nulls(pieces)) };
-    // A few rows may use little of the dictionaries that came with them.
-    let is_wasteful = !words.is_empty() && total > 0 && array.total_buffer_bytes_used() < total;
     Ok(Arc::new(if is_wasteful { array.gc() } else { array }))
 }

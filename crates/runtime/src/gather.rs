@@ -1,6 +1,16 @@
 //! Copies values from scattered positions, without a check of each position.
 
-pub use crate::simd::gather_32;
+use arrow::datatypes::ArrowNativeType;
+
+use crate::prefetch::{AHEAD, CACHED_BYTES, prefetch};
+
+/// As [`gather`], for values of 32 bits.
+pub fn gather_32<T: ArrowNativeType>(values: &[T], rows: &[u32]) -> Vec<T> {
+    match size_of_val(values) <= CACHED_BYTES {
+        true => crate::simd::gather_32(values, rows),
+        false => gather(values, rows, |it| it),
+    }
+}
 
 /// The value at each of `rows`, converted. A row beyond the end gets the last value.
 #[inline(always)]
@@ -16,5 +26,13 @@ pub fn gather<T: Copy, U>(values: &[T], rows: &[u32], convert: impl Fn(T) -> U) 
         }
     };
     // SAFETY: the greatest row is within `values`.
-    rows.iter().map(|&row| convert(unsafe { *values.get_unchecked(row as usize) })).collect()
+    let value = |&row: &u32| convert(unsafe { *values.get_unchecked(row as usize) });
+    let far = if size_of_val(values) > CACHED_BYTES { rows.len().saturating_sub(AHEAD) } else { 0 };
+    let mut gathered = Vec::with_capacity(rows.len());
+    gathered.extend(rows.iter().zip(&rows[rows.len() - far..]).map(|(row, &later)| {
+        prefetch(values, later as usize);
+        value(row)
+    }));
+    gathered.extend(rows[far..].iter().map(value));
+    gathered
 }

@@ -7,18 +7,20 @@
 //!
 //! Every node of a cluster must compute the same function. Changing it changes the protocol.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use arrow::array::cast::AsArray;
 use arrow::array::types::*;
 use arrow::array::{Array, ArrayRef, GenericByteArray, OffsetSizeTrait};
+use arrow::buffer::Buffer;
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalUnit, ToByteSlice};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, internal_err};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bits::fill_nulls;
-use crate::views::{INLINE_BYTES, Views, pointee};
+use crate::views::{INLINE_BYTES, Lengths, Views, image, pointee, word_at};
 
 /// Stands for NULL, in every type.
 const NULL_WORD: u64 = 0x6a09_e667_f3bc_c909;
@@ -134,15 +136,18 @@ fn absorb_nested(array: &dyn Array, out: &mut [u64]) -> Result<()> {
 
 #[inline(always)]
 fn absorb_words(array: &dyn Array, words: impl Iterator<Item = u64>, out: &mut [u64]) {
-    let absorb = |(hash, word): (&mut u64, u64)| *hash = absorb(*hash, word);
-    match array.logical_nulls().filter(|nulls| nulls.null_count() > 0) {
-        None => out.iter_mut().zip(words).for_each(absorb),
-        Some(nulls) => {
-            let mut words: Vec<_> = words.take(out.len()).collect();
-            fill_nulls(&mut words, &nulls, NULL_WORD);
-            out.iter_mut().zip(words).for_each(absorb);
-        }
+    match array.logical_null_count() {
+        0 => out.iter_mut().zip(words).for_each(|(hash, word)| *hash = absorb(*hash, word)),
+        _ => absorb_slow_words(array, words, out),
     }
+}
+
+/// For words that take many steps. The processor overlaps more rows in two short loops than in a long one.
+#[inline(always)]
+fn absorb_slow_words(array: &dyn Array, words: impl Iterator<Item = u64>, out: &mut [u64]) {
+    let mut words: Vec<_> = words.take(out.len()).collect();
+    array.logical_nulls().iter().for_each(|nulls| fill_nulls(&mut words, nulls, NULL_WORD));
+    out.iter_mut().zip(words).for_each(|(hash, word)| *hash = absorb(*hash, word));
 }
 
 fn absorb_natives<T: ArrowNativeType>(array: &dyn Array, out: &mut [u64], word: impl Fn(T) -> u64) {
@@ -156,12 +161,48 @@ fn absorb_bytes<T: ByteArrayType>(array: &GenericByteArray<T>, out: &mut [u64]) 
 }
 
 fn absorb_views(array: &dyn Array, out: &mut [u64]) {
-    let Views { views, buffers } = Views::new(array);
-    let words = views.iter().map(|&view| match view as u32 as usize {
-        ..=INLINE_BYTES => view_word(view),
-        length => long_word(&pointee(view, buffers)[..length]),
+    let all = Views::new(array);
+    let (views, buffers) = (all.views.iter(), all.buffers);
+    if buffers.is_empty() {
+        return absorb_words(array, views.map(|&view| view_word(view)), out);
+    }
+    let Lengths { are_alike, usual_most } = all.lengths();
+    match usual_most {
+        _ if are_alike || usual_most > 80 => {
+            let word = |&view: &u128| match view as u32 as usize {
+                ..=INLINE_BYTES => view_word(view),
+                length => long_word(&pointee(view, buffers)[..length]),
+            };
+            absorb_slow_words(array, views.map(word), out)
+        }
+        ..=32 => absorb_slow_words(array, views.map(|view| ragged_word::<1>(view, buffers)), out),
+        33..=48 => absorb_slow_words(array, views.map(|view| ragged_word::<2>(view, buffers)), out),
+        _ => absorb_slow_words(array, views.map(|view| ragged_word::<4>(view, buffers)), out),
+    }
+}
+
+/// The same as [`bytes_word`], with no branch on the length of a string that has at most so many
+/// blocks before its last. A mispredicted branch costs more than the whole hash.
+#[inline(always)]
+fn ragged_word<const BLOCKS: usize>(view: &u128, buffers: &[Buffer]) -> u64 {
+    let (bytes, length) = (image(view, buffers), *view as u32 as usize);
+    if length > 16 * (BLOCKS + 1) {
+        return long_word(bytes);
+    }
+    let block =
+        |low, high| u128::from(word_at(bytes, high)) << 64 | u128::from(word_at(bytes, low));
+    let seed = select_unpredictable(length > INLINE_BYTES, seed_of(length), 0);
+    let word = (0..BLOCKS).map(|it| 16 * it).fold(seed, |word, at| {
+        select_unpredictable(at + 16 < length, fold(word, block(at, at + 8)), word)
     });
-    absorb_words(array, words, out);
+    // With fewer than 16 bytes the first offset wraps around, and so stands for the last eight.
+    let high = select_unpredictable(bytes.len() < 16, 0, usize::MAX);
+    fold(word, block(bytes.len().wrapping_sub(16), high))
+}
+
+#[inline(always)]
+fn seed_of(length: usize) -> u64 {
+    (length as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 fn absorb_lists(
@@ -215,7 +256,7 @@ fn view_word(view: u128) -> u64 {
 /// For more than [`INLINE_BYTES`]. A usual key takes a third of the instructions that XXH3 would.
 #[inline(always)]
 fn long_word(bytes: &[u8]) -> u64 {
-    let seed = (bytes.len() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let seed = seed_of(bytes.len());
     let block = |word, block: &[u8; 16]| fold(word, u128::from_le_bytes(*block));
     match bytes.last_chunk() {
         Some(_) if bytes.len() > 128 => xxh3_64(bytes),
@@ -268,6 +309,14 @@ mod tests {
         for layout in [DataType::LargeUtf8, DataType::Utf8View, dictionary] {
             let other = cast(&plain, &layout).unwrap();
             assert_eq!(hashes(&[other.slice(1, 4)]), expected[1..], "{layout}");
+        }
+    }
+
+    #[test]
+    fn a_string_hashes_alike_whatever_the_lengths_of_its_neighbours() {
+        for seed in 0..400 {
+            let viewed: ArrayRef = Arc::new(crate::views::tests::ragged(seed, 300));
+            assert_eq!(hashes(&[cast(&viewed, &DataType::Binary).unwrap()]), hashes(&[viewed]));
         }
     }
 

@@ -40,10 +40,10 @@ impl HashSample {
         }
     }
 
-    /// Repeatable, so that the same rows give the same sample.
+    /// Repeatable, so that the same rows give the same sample. `bound` is a power of two.
     fn random_below(&mut self, bound: u64) -> u64 {
         self.random += 1;
-        xxhash_rust::xxh3::xxh3_64(&self.random.to_le_bytes()) % bound
+        crate::hash::absorb(self.random, 0) & (bound - 1)
     }
 
     /// How many have been inserted.

@@ -21,6 +21,7 @@ pub mod prefetch;
 pub mod simd;
 pub mod sketch;
 pub mod type_names;
+pub mod uuids;
 pub mod view_memo;
 pub mod views;
 pub mod words;

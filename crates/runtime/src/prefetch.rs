@@ -1,17 +1,24 @@
 //! Fetches memory ahead of its use, in loops that are too long for the processor to look ahead itself.
 
-/// So many rows ahead covers a miss of the last cache.
-pub const AHEAD: usize = 24;
+/// So many rows ahead covers a miss of the last cache, also in a loop that does nothing else.
+pub const AHEAD: usize = 64;
+
+/// A table of up to so many bytes is mostly in a core's own cache, so prefetching it only costs time.
+pub const CACHED_BYTES: usize = 512 << 10;
 
 /// Starts to fetch the item at `position`, which may be out of bounds.
 #[inline(always)]
-pub fn prefetch<T: Copy>(items: &[T], position: usize) {
+pub fn prefetch<T>(items: &[T], position: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has SSE, and a prefetch of any address changes only the cache.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         _mm_prefetch::<_MM_HINT_T0>(items.as_ptr().wrapping_add(position).cast());
     }
-    #[cfg(not(target_arch = "x86_64"))]
-    std::hint::black_box(items.get(position).copied());
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch of any address changes only the cache.
+    unsafe {
+        let address = items.as_ptr().wrapping_add(position);
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly));
+    }
 }

@@ -15,6 +15,8 @@ pub use avx2::*;
 #[cfg(not(target_feature = "avx2"))]
 pub use portable::*;
 
+const UUID_DIGITS: &[u8; 16] = b"0123456789abcdef";
+
 /// The state of a running sum of packed differences. All arithmetic wraps around.
 pub struct RunningSum {
     pub last_value: i64,

@@ -9,6 +9,7 @@ use arrow::compute::{cast, concat_batches, nullif, take_record_batch};
 use arrow::datatypes::{DataType, TimeUnit};
 use pivotwell_protocol::{BUCKETS, bucket_of};
 use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::simd::uuid_text;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -43,11 +44,17 @@ fn draw_numbers(random: &mut ChaCha8Rng, rows: usize) -> Vec<i64> {
     (0..rows).map(draw).map(|it| it.wrapping_add(base)).collect()
 }
 
-fn draw_texts(random: &mut ChaCha8Rng, rows: usize) -> ArrayRef {
+/// `uuids` is the chance that nearly all are UUIDs.
+fn draw_texts(random: &mut ChaCha8Rng, rows: usize, uuids: f64) -> ArrayRef {
     let count = pick(random, &[1, 5, 256, 257, rows]);
     let (least, most) = pick(random, &[(0, 6), (12, 13), (16, 17), (0, 40), (36, 36), (30, 70)]);
     let letters = pick(random, &[['a', 'b', '\0'], ['a', 'b', 'ł']]);
+    let uuid_share =
+        if random.random_bool(uuids) { pick(random, &[1.0, 1.0, 1.0, 0.999]) } else { 0.0 };
     let mut word = |_| -> String {
+        if random.random_bool(uuid_share) {
+            return String::from_utf8_lossy(&uuid_text(random.random())).into();
+        }
         (0..random.random_range(least..=most)).map(|_| pick(random, &letters)).collect()
     };
     let words = StringViewArray::from_iter_values((0..count).map(&mut word));
@@ -70,7 +77,8 @@ fn draw_column(random: &mut ChaCha8Rng, data_type: &DataType, rows: usize) -> Ar
             Arc::new(Decimal128Array::from_iter_values(numbers.enumerate().map(shifted)))
         }
         number if number.is_primitive() => Arc::new(Int64Array::from_iter_values(numbers)),
-        _ => draw_texts(random, rows),
+        DataType::Utf8View => draw_texts(random, rows, 0.7),
+        _ => draw_texts(random, rows, 0.15),
     };
     let share = pick(random, &[0.0, 0.0, 0.01, 0.5, 1.0]);
     let is_null: BooleanArray = (0..rows).map(|_| Some(random.random_bool(share))).collect();
@@ -133,4 +141,18 @@ fn rows_of_random_encodings_come_back_from_their_own_buckets() {
         }
         assert!(sorted(seen) == all(0..written.num_rows() as i64), "seed {seed}");
     }
+}
+
+#[test]
+fn a_uuid_is_packed_into_sixteen_bytes_also_after_few_rows_and_among_nulls() {
+    let uuid = |row: u128| (!row.is_multiple_of(9)).then(|| uuid_text(row << 70));
+    let rows =
+        batch_of(vec![Arc::new(arrow::array::BinaryViewArray::from_iter((0..9000).map(uuid)))]);
+    let mut packer = crate::packer::Packer::new(crate::flat::schema(&rows.schema()), false);
+    for part in [rows.slice(0, 100), rows.slice(100, 8900)] {
+        packer.push(part.columns().iter(), part.num_rows()).unwrap();
+    }
+    let packed = packer.pack(None).unwrap();
+    assert_eq!(packed.bytes.len() / 9000, 16);
+    assert!(crate::unpack::unpack(&[packed.into()], &rows.schema()).unwrap() == rows);
 }

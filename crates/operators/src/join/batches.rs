@@ -14,6 +14,7 @@ use datafusion::common::Result;
 
 use super::NO_ROW;
 use pivotwell_runtime::batch::{batch_of, change_deeply};
+use pivotwell_runtime::views::{self, Views};
 
 /// The join makes no batch larger than about this, unless a single row is.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -43,6 +44,9 @@ pub struct Widths {
 impl Widths {
     /// Each row has `other_bytes` besides.
     pub fn new(columns: &[ArrayRef], other_bytes: u32) -> Self {
+        if let Some(widest) = widest_if_narrow(columns) {
+            return Self { widest: widest + other_bytes as usize, widths: Vec::new() };
+        }
         let (fixed, mut widths) = measure_rows(columns);
         let fixed = fixed + other_bytes;
         let varying = widths.iter().copied().max().unwrap_or(0);
@@ -68,6 +72,23 @@ impl Widths {
     pub fn memory(&self) -> usize {
         size_of_val(&self.widths[..])
     }
+}
+
+/// No row is wider than this, if all are narrow and that is quick to see.
+fn widest_if_narrow(columns: &[ArrayRef]) -> Option<usize> {
+    let (mut fixed, mut varying) = (0, 0);
+    for column in columns {
+        fixed += column.data_type().primitive_width().unwrap_or(16);
+        match column.data_type() {
+            DataType::Utf8View | DataType::BinaryView => {
+                let Views { views, buffers } = Views::with_nulls(column);
+                varying += if buffers.is_empty() { 0 } else { views::measure(&views).1 };
+            }
+            other if other.is_primitive() || *other == DataType::Boolean => {}
+            _ => return None,
+        }
+    }
+    (varying <= NARROW_BYTES as usize).then_some(fixed + varying)
 }
 
 pub fn widest_row(batch: &RecordBatch) -> usize {
@@ -147,7 +168,7 @@ pub fn batch_memory(batch: &RecordBatch) -> usize {
 pub fn shed_strings(array: ArrayRef, slack: f64) -> ArrayRef {
     fn shed<T: ByteViewType>(array: &GenericByteViewArray<T>, slack: f64) -> Option<ArrayRef> {
         let held: usize = array.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
-        let wasteful = held > 0 && held as f64 > array.total_buffer_bytes_used() as f64 * slack;
+        let wasteful = held > 0 && held as f64 > views::measure(array.views()).0 as f64 * slack;
         wasteful.then(|| Arc::new(array.gc()) as ArrayRef)
     }
     let copy = match array.data_type() {

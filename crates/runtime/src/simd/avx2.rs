@@ -6,8 +6,9 @@ use std::arch::x86_64::*;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::ArrowNativeType;
 
-use super::{RunningSum, portable};
+use super::{RunningSum, UUID_DIGITS, portable};
 use crate::gather::gather;
+use crate::views::INLINE_BYTES;
 
 /// A number of up to so many bits lies within four bytes, wherever it begins.
 const WIDEST: usize = 25;
@@ -282,4 +283,79 @@ pub fn places_of_byte(bytes: &[u8; 32], wanted: u8) -> u32 {
         let bytes = _mm256_loadu_si256(bytes.as_ptr().cast());
         _mm256_movemask_epi8(_mm256_cmpeq_epi8(bytes, _mm256_set1_epi8(wanted as i8))) as u32
     }
+}
+
+/// A mask of the places of a UUID's four dashes, and its digits by their values.
+#[inline(always)]
+fn uuid_constants() -> (__m256i, __m256i) {
+    // SAFETY: there are 16 digits.
+    unsafe {
+        let digits = _mm256_broadcastsi128_si256(_mm_loadu_si128(UUID_DIGITS.as_ptr().cast()));
+        (load(&[0, 0, 0xff, 0xff00, 0xff_0000, 0xff00_0000, 0, 0]), digits)
+    }
+}
+
+/// The bits of a UUID, in an order of their own, and whether `text` is one. The last four digits take
+/// the places of the dashes. Each byte then gets a digit of the first half and one of the second.
+#[inline(always)]
+pub fn uuid_word(text: &[u8; 36]) -> (u128, bool) {
+    let (dashes, alphabet) = uuid_constants();
+    // SAFETY: the loads end with the text, and a vector of 128 bits is any `u128`.
+    unsafe {
+        let head = _mm256_loadu_si256(text.as_ptr().cast());
+        let tail = _mm256_set1_epi32(text.as_ptr().add(32).cast::<i32>().read_unaligned());
+        let digits = _mm256_blendv_epi8(head, tail, dashes);
+        let are_letters = _mm256_cmpgt_epi8(digits, _mm256_set1_epi8(b'9' as i8));
+        let values = _mm256_add_epi8(digits, _mm256_and_si256(are_letters, _mm256_set1_epi8(9)));
+        let values = _mm256_and_si256(values, _mm256_set1_epi8(0x0f));
+        let are_digits = _mm256_cmpeq_epi8(_mm256_shuffle_epi8(alphabet, values), digits);
+        let are_dashes = _mm256_cmpeq_epi8(head, _mm256_set1_epi8(b'-' as i8));
+        let are_right = _mm256_andnot_si256(_mm256_xor_si256(are_dashes, dashes), are_digits);
+        let high = _mm_slli_epi16::<4>(_mm256_extracti128_si256::<1>(values));
+        let word = _mm_or_si128(_mm256_castsi256_si128(values), high);
+        (std::mem::transmute::<__m128i, u128>(word), _mm256_movemask_epi8(are_right) == -1)
+    }
+}
+
+/// The inverse of [`uuid_word`].
+#[inline(always)]
+pub fn uuid_text(word: u128) -> [u8; 36] {
+    let ((dashes, alphabet), mut text) = (uuid_constants(), [0; 36]);
+    // SAFETY: the stores end with the text, and any `u128` is a vector of 128 bits.
+    unsafe {
+        let word = std::mem::transmute::<u128, __m128i>(word);
+        let values = _mm256_set_m128i(_mm_srli_epi16::<4>(word), word);
+        let digits =
+            _mm256_shuffle_epi8(alphabet, _mm256_and_si256(values, _mm256_set1_epi8(0x0f)));
+        let head = _mm256_blendv_epi8(digits, _mm256_set1_epi8(b'-' as i8), dashes);
+        let moved =
+            _mm256_shuffle_epi8(digits, load(&[0xffff_0d08, 0, 0, 0, 0x0702_ffff, 0, 0, 0]));
+        let tail =
+            _mm_or_si128(_mm256_castsi256_si128(moved), _mm256_extracti128_si256::<1>(moved));
+        _mm256_storeu_si256(text.as_mut_ptr().cast(), head);
+        text.as_mut_ptr().add(32).cast::<i32>().write_unaligned(_mm_cvtsi128_si32(tail));
+    }
+    text
+}
+
+/// The sum, which may wrap around, of the lengths of the `views` that point to their strings. Also the
+/// greatest length of all.
+pub fn long_lengths(views: &[u128]) -> (u32, u32) {
+    let (fours, rest) = views.as_chunks::<4>();
+    let (sum, longest) = portable::long_lengths(rest);
+    // SAFETY: four views have 64 bytes, and a vector is any eight numbers.
+    let [sums, most] = unsafe {
+        let (mut sums, mut most) = (_mm256_setzero_si256(), _mm256_setzero_si256());
+        for four in fours {
+            let [first, second] = [0, 2].map(|it| _mm256_loadu_si256(four.as_ptr().add(it).cast()));
+            // Lanes 0, 1, 4 and 5 are lengths.
+            let lengths = _mm256_unpacklo_epi32(first, second);
+            let longer = _mm256_max_epu32(lengths, _mm256_set1_epi32(INLINE_BYTES as i32 + 1));
+            let long = _mm256_and_si256(lengths, _mm256_cmpeq_epi32(longer, lengths));
+            (sums, most) = (_mm256_add_epi32(sums, long), _mm256_max_epu32(most, lengths));
+        }
+        std::mem::transmute::<[__m256i; 2], [[u32; 8]; 2]>([sums, most])
+    };
+    let add = |all: (u32, u32), at: usize| (all.0.wrapping_add(sums[at]), all.1.max(most[at]));
+    [0, 1, 4, 5].into_iter().fold((sum, longest), add)
 }

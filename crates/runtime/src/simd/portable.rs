@@ -2,8 +2,9 @@
 
 use arrow::buffer::BooleanBuffer;
 
-use super::RunningSum;
+use super::{RunningSum, UUID_DIGITS};
 use crate::gather::gather;
+use crate::views::INLINE_BYTES;
 
 pub fn unpack(packed: &[u8], width: usize, groups: &mut [[u32; 8]]) -> usize {
     for (at, group) in groups.iter_mut().enumerate() {
@@ -61,4 +62,30 @@ pub fn empty_or_tagged(slots: &[u32; 8], mask: u32, tag: u32) -> u8 {
 #[inline(always)]
 pub fn places_of_byte(bytes: &[u8; 32], wanted: u8) -> u32 {
     bytes.iter().rfold(0, |bits, &byte| bits << 1 | u32::from(byte == wanted))
+}
+
+const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
+
+pub fn uuid_word(text: &[u8; 36]) -> (u128, bool) {
+    let mut digits = *text;
+    UUID_DASHES.iter().zip(&text[32..]).for_each(|(&at, &digit)| digits[at] = digit);
+    let values =
+        digits.map(|digit| digit.wrapping_add(9 * u8::from(digit as i8 > b'9' as i8)) % 16);
+    let word = u128::from_le_bytes(std::array::from_fn(|at| values[at] | values[at + 16] << 4));
+    (word, uuid_text(word) == *text)
+}
+
+pub fn uuid_text(word: u128) -> [u8; 36] {
+    let value = |at: usize| word.to_le_bytes()[at % 16] >> (at / 16 % 2 * 4) & 0x0f;
+    let mut text = std::array::from_fn(|at| UUID_DIGITS[usize::from(value(at))]);
+    for (last, dash) in (32..).zip(UUID_DASHES) {
+        text[last] = std::mem::replace(&mut text[dash], b'-');
+    }
+    text
+}
+
+pub fn long_lengths(views: &[u128]) -> (u32, u32) {
+    views.iter().map(|&view| view as u32).fold((0, 0), |(sum, longest), length| {
+        (sum.wrapping_add(length * u32::from(length as usize > INLINE_BYTES)), longest.max(length))
+    })
 }

@@ -100,3 +100,14 @@ fn gathers_and_comparisons_agree_with_their_portable_versions() {
         assert_eq!(places_of_byte(&bytes, 0xfd), portable::places_of_byte(&bytes, 0xfd));
     }
 }
+
+#[test]
+fn uuids_have_the_same_words_on_every_processor() {
+    for seed in 0..2000 {
+        let word = u128::from(absorb(seed, 0)) << 64 | u128::from(absorb(seed, 1));
+        let mut text = uuid_text(word);
+        assert_eq!((text, uuid_word(&text)), (portable::uuid_text(word), (word, true)));
+        text[seed as usize % 36] = absorb(seed, 2) as u8;
+        assert_eq!(uuid_word(&text), portable::uuid_word(&text));
+    }
+}
