@@ -6,9 +6,9 @@
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
 
-use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN};
+use arrow::array::{Array, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::Buffer;
-use arrow::datatypes::ToByteSlice;
+use arrow::datatypes::{ByteViewType, ToByteSlice};
 
 use crate::bits::fill_nulls;
 use crate::prefetch::{AHEAD, prefetch};
@@ -153,6 +153,38 @@ pub fn view_of(head: u128, buffer: u32, offset: u32) -> u128 {
     select_unpredictable(length > INLINE_BYTES, long, inline)
 }
 
+/// The same strings in a buffer of their own. Unlike Arrow's `gc`, it fetches their bytes ahead.
+pub fn copy_strings<T: ByteViewType>(array: &GenericByteViewArray<T>) -> GenericByteViewArray<T> {
+    let Views { views, buffers } = Views::new(array);
+    let bytes = measure(&views).0;
+    if bytes > i32::MAX as usize || buffers.is_empty() {
+        return array.gc();
+    }
+    let mut data = Vec::with_capacity(bytes);
+    let copy = |(at, &view): (usize, &u128)| {
+        views.get(at + AHEAD).into_iter().for_each(|&later| prefetch_string(later, buffers));
+        if view as u32 <= MAX_INLINE_VIEW_LEN {
+            return view;
+        }
+        let offset = data.len() as u128;
+        data.extend_from_slice(&pointee(view, buffers)[..view as u32 as usize]);
+        offset << 96 | u128::from(view as u64)
+    };
+    let views: Vec<_> = views.iter().enumerate().map(copy).collect();
+    let buffers = if bytes == 0 { Vec::new() } else { vec![Buffer::from(data)] };
+    // SAFETY: each view holds one of the array's strings, or points to a whole copy of one.
+    unsafe { GenericByteViewArray::new_unchecked(views.into(), buffers, array.nulls().cloned()) }
+}
+
+/// It needs at least one buffer.
+#[inline(always)]
+fn prefetch_string(view: u128, buffers: &[Buffer]) {
+    let is_long = view as u32 > MAX_INLINE_VIEW_LEN;
+    let [buffer, offset] = place(view).map(|it| select_unpredictable(is_long, it, 0));
+    prefetch(&buffers[buffer], offset);
+    prefetch(&buffers[buffer], offset + view as u32 as usize);
+}
+
 /// Whether each string of `left` is that of `right`, whose bytes are fetched ahead of their use.
 pub fn equal_strings(left: &Views, right: &Views) -> Vec<bool> {
     if left.buffers.is_empty() || right.buffers.is_empty() {
@@ -173,12 +205,7 @@ fn equal_in_words<const WORDS: usize>(left: &Views, right: &Views) -> Vec<bool> 
     let (views, others): (&[u128], &[u128]) = (&left.views, &right.views);
     let (buffers, other_buffers) = (left.buffers, right.buffers);
     let equal = |(at, (view, other)): (usize, (&u128, &u128))| {
-        if let Some(&later) = others.get(at + AHEAD) {
-            let is_long = later as u32 > MAX_INLINE_VIEW_LEN;
-            let [buffer, offset] = place(later).map(|it| select_unpredictable(is_long, it, 0));
-            prefetch(&other_buffers[buffer], offset);
-            prefetch(&other_buffers[buffer], offset + later as u32 as usize);
-        }
+        others.get(at + AHEAD).into_iter().for_each(|&later| prefetch_string(later, other_buffers));
         let (own, others) = (image(view, buffers), image(other, other_buffers));
         let heads_differ = *view as u64 ^ *other as u64;
         if own.len() > 8 * WORDS {
@@ -221,6 +248,10 @@ pub(crate) mod tests {
             let expected = Vec::from_iter(left.iter().zip(right).map(|(a, b)| a == b));
             let [left, right] = [left, right].map(BinaryViewArray::from_iter_values);
             assert_eq!(equal_strings(&Views::new(&left), &Views::new(&right)), expected);
+
+            let copy = copy_strings(&all.slice(all.len() / 2, all.len() / 3));
+            copy.to_data().validate_full().unwrap();
+            assert_eq!(copy, all.slice(all.len() / 2, all.len() / 3));
 
             let Views { views, buffers } = Views::new(&all);
             let longest = sorted[sorted.len() - 1].len();

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
 use pivotwell_executor::compile::{Broadcasts, TaskEnv};
-use pivotwell_operators::join::JoinTable;
+use pivotwell_operators::join::{Crew, JoinTable};
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{
     BroadcastId, Failure, Fragment, Join, RuntimeFilter, Step, StepPositions,
@@ -25,6 +25,8 @@ type Held<T> = (Arc<T>, Arc<Grant>);
 pub struct BroadcastCache {
     governor: Arc<Governor>,
     tables: Once<Held<JoinTable>>,
+    /// The tasks that wait for a table.
+    crew: Arc<Crew>,
     filters: Once<Option<Held<KeyFilter>>>,
 }
 
@@ -44,7 +46,7 @@ pub struct Supply {
 
 impl BroadcastCache {
     pub fn new(governor: Arc<Governor>) -> Self {
-        Self { governor, tables: Once::default(), filters: Once::default() }
+        Self { governor, tables: Once::default(), crew: Arc::default(), filters: Once::default() }
     }
 
     /// All that `fragment` needs. Tasks that arrive together each take up a different build.
@@ -101,8 +103,13 @@ impl BroadcastCache {
         join: &Join,
         supply: &Supply,
     ) -> Result<(BroadcastId, Held<JoinTable>), Failure> {
-        let build = || build_table(join.clone(), self.governor.clone(), supply.clone());
-        Ok((id, self.tables.get(id, build).await?))
+        let build =
+            || build_table(join.clone(), self.governor.clone(), supply.clone(), self.crew.clone());
+        tokio::select! {
+            biased;
+            built = self.tables.get(id, build) => Ok((id, built?)),
+            never = self.crew.help() => match never {},
+        }
     }
 
     async fn filter(
@@ -124,13 +131,14 @@ async fn build_table(
     join: Join,
     governor: Arc<Governor>,
     Supply { task_env, bytes_read }: Supply,
+    crew: Arc<Crew>,
 ) -> Result<Held<JoinTable>, Failure> {
     let needed = JoinTable::memory_needed(join.build.size);
     let refusal = |available| Failure::Refused { join: join.id, needed, available };
     let mut grant = governor.grant(needed).map_err(refusal)?;
 
     let side = task_env.read(&join.build.side, &join.build.columns, &bytes_read);
-    let table = JoinTable::build(&join.keys, side.map_err(to_failure)?.stream()).await;
+    let table = JoinTable::build(&join.keys, side.map_err(to_failure)?.stream(), &crew).await;
     let table = table.map_err(to_failure)?;
     grant.settle(table.memory());
     Ok((Arc::new(table), Arc::new(grant)))

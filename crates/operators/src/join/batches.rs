@@ -169,7 +169,7 @@ pub fn shed_strings(array: ArrayRef, slack: f64) -> ArrayRef {
     fn shed<T: ByteViewType>(array: &GenericByteViewArray<T>, slack: f64) -> Option<ArrayRef> {
         let held: usize = array.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
         let wasteful = held > 0 && held as f64 > views::measure(array.views()).0 as f64 * slack;
-        wasteful.then(|| Arc::new(array.gc()) as ArrayRef)
+        wasteful.then(|| Arc::new(views::copy_strings(array)) as ArrayRef)
     }
     let copy = match array.data_type() {
         DataType::Utf8View => shed(array.as_string_view(), slack),

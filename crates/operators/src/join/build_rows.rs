@@ -1,9 +1,9 @@
 //! A table's rows, in columns as narrow as their values allow.
 //!
 //! A probe visits build rows at random, so it costs what their cache misses cost. A few short words
-//! are kept as codes of one byte, and integers and decimals in 32 or 64 bits if all of them fit.
-//! They get their own type back as they are gathered. An array is narrow exactly if its type is not
-//! its field's.
+//! are kept as codes of one byte, UUIDs as 16 bytes, and integers and decimals in 32 or 64 bits if all of
+//! them fit. They get their own type back as they are gathered. An array is narrow exactly if its
+//! type is not its field's.
 
 use std::sync::Arc;
 
@@ -17,14 +17,17 @@ use datafusion::common::Result;
 use pivotwell_runtime::batch::{batch_of, cast_strictly};
 use pivotwell_runtime::narrow::try_extend;
 use pivotwell_runtime::pace::Pace;
+use pivotwell_runtime::uuids;
 use pivotwell_runtime::views::Views;
 use pivotwell_runtime::words::Words;
 
 use super::batches::{Widths, memory_of};
+use super::key_forms::{KeyForm, WordCodes, uuid_array};
 use super::picker::Picker;
 
-/// No narrow value takes more once it is gathered, apart from the bytes of a long word.
+/// No narrow value takes more once it is gathered, apart from the bytes of a long text.
 const WIDENED_BYTES: usize = 16;
+const WIDENED_UUID_BYTES: usize = WIDENED_BYTES + uuids::TEXT_BYTES;
 
 pub struct BuildRows {
     pub schema: SchemaRef,
@@ -53,7 +56,19 @@ impl BuildRows {
     pub fn column_memory(&self, position: usize) -> usize {
         match &self.columns[position].values {
             own if own.data_type() == self.schema.field(position).data_type() => memory_of(own),
-            _ => self.rows * WIDENED_BYTES,
+            narrow => self.rows * widened_bytes(narrow),
+        }
+    }
+
+    /// A column in the form in which a table compares it.
+    pub fn key(&self, position: usize) -> Result<(KeyForm, ArrayRef)> {
+        let Column { values, dictionary } = &self.columns[position];
+        if let Some(words) = dictionary.as_deref().and_then(WordCodes::new) {
+            return Ok((KeyForm::Codes(words), cast_strictly(values, &DataType::Int32)?));
+        }
+        match self.columns[position].has_uuids(self.schema.field(position).data_type()) {
+            true => Ok((KeyForm::Uuids, values.clone())),
+            false => Ok((KeyForm::Own, self.column(position)?)),
         }
     }
 
@@ -72,7 +87,16 @@ impl BuildRows {
     }
 }
 
+/// The only narrow values of 128 bits are UUIDs.
+fn widened_bytes(narrow: &dyn Array) -> usize {
+    if narrow.data_type().is_decimal() { WIDENED_UUID_BYTES } else { WIDENED_BYTES }
+}
+
 impl Column {
+    fn has_uuids(&self, own: &DataType) -> bool {
+        self.values.data_type() != own && self.values.data_type().is_decimal()
+    }
+
     fn pick(&self, picker: &Picker, own: &DataType) -> Result<ArrayRef> {
         let values = &self.values;
         if values.data_type() == own {
@@ -80,6 +104,7 @@ impl Column {
         }
         match (&self.dictionary, values.data_type(), own.primitive_width()) {
             (Some(dictionary), ..) => Ok(picker.pick_words(values.as_primitive(), dictionary)),
+            _ if self.has_uuids(own) => Ok(picker.pick_uuids(values.as_primitive(), own)),
             (_, DataType::Int32, Some(8)) => picker.pick_as::<i32, i64>(values, own),
             (_, DataType::Int32, _) => picker.pick_as::<i32, i128>(values, own),
             _ => picker.pick_as::<i64, i128>(values, own),
@@ -103,14 +128,16 @@ struct ColumnBuilder {
     /// One for each chunk.
     pieces: Vec<ArrayRef>,
     words: Words,
+    has_many_words: bool,
     /// Once one piece does not fit a narrow type, neither does the column.
     stays_wide: bool,
 }
 
 impl BuildRowsBuilder {
-    /// The columns at `keys` keep their type, since a table reads them whole.
+    /// The numbers at `keys` keep their type, since a table reads them whole.
     pub fn new(schema: SchemaRef, keys: &[usize]) -> Self {
-        let column = |at| ColumnBuilder { stays_wide: keys.contains(&at), ..Default::default() };
+        let stays_wide = |at| keys.contains(&at) && schema.field(at).data_type().is_primitive();
+        let column = |at| ColumnBuilder { stays_wide: stays_wide(at), ..Default::default() };
         let columns = (0..schema.fields().len()).map(column).collect();
         Self { schema, columns, chunk_rows: Vec::new() }
     }
@@ -122,7 +149,7 @@ impl BuildRowsBuilder {
         }
         self.chunk_rows.push(chunk.num_rows());
         for (column, array) in self.columns.iter_mut().zip(chunk.columns()) {
-            let narrow = if column.stays_wide { None } else { narrow(array, &mut column.words) };
+            let narrow = if column.stays_wide { None } else { column.narrow(array) };
             column.stays_wide = narrow.is_none();
             column.pieces.push(narrow.unwrap_or_else(|| array.clone()));
         }
@@ -153,7 +180,7 @@ impl BuildRowsBuilder {
                     wide.push(column.values.clone())
                 }
                 Some(words) => narrow_bytes += Widths::new(std::slice::from_ref(words), 0).widest(),
-                None => narrow_bytes += WIDENED_BYTES,
+                None => narrow_bytes += widened_bytes(&column.values),
             }
             columns.push(column);
             pace.tick().await;
@@ -170,13 +197,44 @@ impl ColumnBuilder {
             cast_strictly(&(Arc::new(BinaryViewArray::from_iter_values(words).gc()) as _), own)
         });
         let dictionary = dictionary.transpose()?;
-        let piece = |values| Column { values, dictionary: dictionary.clone() };
+        let piece = |values: ArrayRef| {
+            let dictionary = dictionary.clone().filter(|_| *values.data_type() == DataType::UInt8);
+            Column { values, dictionary }
+        };
         Ok(self.pieces.into_iter().map(piece).collect())
+    }
+
+    fn narrow(&mut self, array: &ArrayRef) -> Option<ArrayRef> {
+        match array.data_type() {
+            DataType::Utf8View | DataType::BinaryView => {
+                self.has_many_words =
+                    self.has_many_words || !self.words.try_push(&Views::new(array));
+                if self.has_many_words {
+                    return Some(uuid_array(uuids::words_of_all(array)?, array));
+                }
+                Some(Arc::new(UInt8Array::new(
+                    self.words.take_codes().into(),
+                    array.nulls().cloned(),
+                )))
+            }
+            DataType::Int64 => truncate::<Int32Type>(array, |value| value as i32),
+            DataType::Decimal128(..) => truncate::<Int32Type>(array, |value| value as i32)
+                .or_else(|| truncate::<Int64Type>(array, |value| value as i64)),
+            _ => None,
+        }
     }
 }
 
 /// Gives all `pieces` the type of the widest.
-fn concatenate(pieces: Vec<Column>, own: &DataType) -> Result<Column> {
+fn concatenate(mut pieces: Vec<Column>, own: &DataType) -> Result<Column> {
+    if pieces.last().is_some_and(|last| last.has_uuids(own)) {
+        // The first UUIDs may have been few enough to be words.
+        for piece in pieces.iter_mut().filter(|piece| piece.dictionary.is_some()) {
+            let texts = piece.widened(own)?;
+            let values = uuids::words_of_all(&texts).map(|words| uuid_array(words, &texts));
+            *piece = Column { values: values.unwrap_or(texts), dictionary: None };
+        }
+    }
     let types = pieces.iter().map(|piece| piece.values.data_type());
     let Some(widest) = types.max_by_key(|&it| (it == own, it.primitive_width())).cloned() else {
         return Ok(Column { values: new_empty_array(own), dictionary: None });
@@ -189,19 +247,6 @@ fn concatenate(pieces: Vec<Column>, own: &DataType) -> Result<Column> {
     let arrays = arrays.collect::<Result<Vec<_>>>()?;
     let values = concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
     Ok(Column { values, dictionary })
-}
-
-fn narrow(array: &ArrayRef, words: &mut Words) -> Option<ArrayRef> {
-    match array.data_type() {
-        DataType::Utf8View | DataType::BinaryView => {
-            let codes = words.try_push(&Views::new(array)).then(|| words.take_codes())?;
-            Some(Arc::new(UInt8Array::new(codes.into(), array.nulls().cloned())))
-        }
-        DataType::Int64 => truncate::<Int32Type>(array, |value| value as i32),
-        DataType::Decimal128(..) => truncate::<Int32Type>(array, |value| value as i32)
-            .or_else(|| truncate::<Int64Type>(array, |value| value as i64)),
-        _ => None,
-    }
 }
 
 /// `None` if `cut` would change a value.

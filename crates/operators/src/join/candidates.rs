@@ -14,7 +14,7 @@ use pivotwell_runtime::gather::gather_32;
 use super::NO_ROW;
 use super::batches::{MAX_BATCH_BYTES, Measured};
 use super::build_rows::BuildRows;
-use super::table::Groups;
+use super::groups::Groups;
 
 /// Row numbers, side by side. Where rows of one side come alone, the other list is empty.
 #[derive(Debug, Default)]
@@ -110,7 +110,7 @@ const SMALL_GROUP: usize = 32;
 
 impl Search {
     pub fn new(hits: Pairs, groups: &Groups) -> Self {
-        let spans = hits.build.iter().map(|&group| groups.span(group)).collect();
+        let spans = groups.spans(&hits.build).collect();
         Self { rows: hits.probe, spans, next: 0, round_width: 1, offset: 0 }
     }
 

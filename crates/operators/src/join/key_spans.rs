@@ -2,10 +2,10 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use pivotwell_protocol::Span;
-use pivotwell_runtime::zones::{ordinal_of_number, ordinal_of_text};
+use pivotwell_runtime::zones::{ordinal_of_number, ordinal_of_text, signed};
 use pivotwell_snapshot::merge_spans;
 
-use super::packing::{self, with_integers};
+use super::packing::{self, Integer, with_integers};
 
 /// Keys that lie far apart are sorted into so many cells of equal width, which reveals the gaps
 /// between them. A hot key among keys in order then costs one page, and not all pages between.
@@ -27,10 +27,13 @@ impl KeySpans {
             self.0.push(hull);
         } else {
             let shift = ((hull.most - hull.least).ilog2() + 1).saturating_sub(CELLS.ilog2());
-            let mut cells = [Span::NONE; CELLS];
-            for_each_key(keys, |key| {
-                let cell = &mut cells[((key.least - hull.least) >> shift) as usize];
-                *cell = cell.and(key);
+            let cells = cells_of_integers(keys, hull, shift).unwrap_or_else(|| {
+                let mut cells = [Span::NONE; CELLS];
+                for_each_key(keys, |key| {
+                    let cell = &mut cells[((key.least - hull.least) >> shift) as usize];
+                    *cell = cell.and(key);
+                });
+                cells
             });
             self.0.extend(cells.into_iter().filter(|&cell| cell != Span::NONE));
         }
@@ -45,6 +48,23 @@ impl KeySpans {
     pub fn finish(self) -> Vec<Span> {
         merge_spans(self.0)
     }
+}
+
+/// The span of the keys in each cell, in 64 bits. `None` unless they are integers that allow that.
+fn cells_of_integers(keys: &ArrayRef, hull: Span, shift: u32) -> Option<[Span; CELLS]> {
+    if keys.null_count() > 0 || hull.most - hull.least > u64::MAX.into() {
+        return None;
+    }
+    let (least, mut cells) = (signed(hull.least), [(u64::MAX, 0); CELLS]);
+    let mut add = |distance: u64| {
+        let cell = &mut cells[(distance >> shift) as usize % CELLS];
+        *cell = (cell.0.min(distance), cell.1.max(distance));
+    };
+    with_integers!(keys, values => values.iter().for_each(|it| add(it.above(least))), return None);
+    Some(cells.map(|(low, high)| match low <= high {
+        true => Span { least: hull.least + u128::from(low), most: hull.least + u128::from(high) },
+        false => Span::NONE,
+    }))
 }
 
 /// `None` if all keys are NULL.
@@ -127,6 +147,9 @@ mod tests {
         ) {
             let spans = spans_of(Int64Array::from(numbers.clone()), &[Span::ALL]).unwrap();
             prop_assert!(numbers.iter().flatten().all(|&key| between(key, key).meets_any(&spans)));
+            let numbers = Vec::from_iter(numbers.into_iter().flatten());
+            let spans = spans_of(Int64Array::from(numbers.clone()), &[Span::ALL]).unwrap();
+            prop_assert!(numbers.iter().all(|&key| between(key, key).meets_any(&spans)));
             let spans = spans_of(StringViewArray::from(texts.clone()), &[Span::ALL]).unwrap();
             let mut ordinals = texts.iter().flatten().map(|text| ordinal_of_text(text));
             let are_held = ordinals.all(|it| Span { least: it, most: it }.meets_any(&spans));

@@ -11,7 +11,7 @@ use arrow::array::{
     Array, ArrayData, ArrayRef, ArrowPrimitiveType, GenericByteViewArray, RecordBatch, make_array,
     make_comparator,
 };
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Schema};
 use datafusion::common::Result;
 use pivotwell_protocol::{ColumnId, JoinKey, Side};
@@ -48,13 +48,13 @@ impl KeyColumns {
 
     /// The keys of `batch`, in a form in which equal values have equal bits.
     pub fn values(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        self.values_of(|position| Ok(batch.column(position).clone()))
+        self.canonical(self.positions.iter().map(|&position| batch.column(position).clone()))
     }
 
-    /// The same for rows of which `column` gives each column.
-    pub fn values_of(&self, column: impl Fn(usize) -> Result<ArrayRef>) -> Result<Vec<ArrayRef>> {
-        let keys = self.positions.iter().map(|&position| column(position)).zip(&self.by_bits);
-        keys.map(|(key, &by_bits)| if by_bits { key } else { canonical(&key?) }).collect()
+    /// The same from the key columns alone.
+    pub fn canonical(&self, keys: impl IntoIterator<Item = ArrayRef>) -> Result<Vec<ArrayRef>> {
+        let keys = keys.into_iter().zip(&self.by_bits);
+        keys.map(|(key, &by_bits)| if by_bits { Ok(key) } else { canonical(&key) }).collect()
     }
 
     /// Which rows have no NULL where it rules out a match. `None` if all.
@@ -108,6 +108,7 @@ pub fn retain_equal(probe: &[ArrayRef], build: &[ArrayRef], pairs: &mut Pairs) -
             (_, Some(8)) if !matches!(probe.data_type(), DataType::Interval(_)) => {
                 retain_natives::<u64>(probe, build, pairs);
             }
+            (DataType::Decimal128(..), _) => retain_natives::<i128>(probe, build, pairs),
             _ => {
                 let compare = make_comparator(probe, build, Default::default())?;
                 pairs.retain(|left, right| compare(left, right).is_eq());
@@ -119,8 +120,21 @@ pub fn retain_equal(probe: &[ArrayRef], build: &[ArrayRef], pairs: &mut Pairs) -
 
 fn retain_natives<T: ArrowNativeType>(probe: &dyn Array, build: &dyn Array, pairs: &mut Pairs) {
     let (probe_data, build_data) = (probe.to_data(), build.to_data());
-    let (left, right) = (probe_data.buffer::<T>(0), build_data.buffer::<T>(0));
-    retain_where(probe, build, pairs, |probe, build| left[probe] == right[build]);
+    let (left, right) = (probe_data.buffer::<T>(0), &build_data.buffer::<T>(0)[..build.len()]);
+    // The keys are gathered first, in a loop whose cache misses overlap.
+    let right = gather(right, &pairs.build, |key| key);
+    let equal =
+        Vec::from_iter(pairs.probe.iter().zip(right).map(|(&row, key)| left[row as usize] == key));
+    let mut equal = where_true(&equal, |equal| equal);
+    let valid = |array: &dyn Array, rows| {
+        let nulls = Picker::Scattered { rows, present: None }.nulls(array.nulls());
+        nulls.map_or_else(|| BooleanBuffer::new_set(rows.len()), NullBuffer::into_inner)
+    };
+    if probe.null_count() > 0 || build.null_count() > 0 {
+        let (left, right) = (valid(probe, &pairs.probe), valid(build, &pairs.build));
+        equal = &(&(&left & &right) & &equal) | &!&(&left | &right);
+    }
+    pairs.select(&equal);
 }
 
 /// Each comparison would wait for a view and then for its bytes. So the views are gathered first, in
@@ -148,22 +162,4 @@ fn gather_views<'a, T: ByteViewType>(
         fill_nulls(&mut views, &nulls, NULL_VIEW);
     }
     Views { views: views.into(), buffers: array.data_buffers() }
-}
-
-#[inline(always)]
-fn retain_where(
-    probe: &dyn Array,
-    build: &dyn Array,
-    pairs: &mut Pairs,
-    equal: impl Fn(usize, usize) -> bool,
-) {
-    if probe.null_count() == 0 && build.null_count() == 0 {
-        return pairs.retain(equal);
-    }
-    let (probe, build) = (probe.nulls(), build.nulls());
-    let valid = |nulls: Option<&NullBuffer>, row| nulls.is_none_or(|nulls| nulls.is_valid(row));
-    pairs.retain(|left, right| match (valid(probe, left), valid(build, right)) {
-        (true, true) => equal(left, right),
-        (left, right) => left == right,
-    });
 }

@@ -12,16 +12,19 @@
 //! What a task has matched lives in its own pass over the table. Work is done in steps of bounded
 //! size, and nothing that a step allocates grows with the fan-out of a key.
 //!
-//! A broadcast table is built with `JoinTable::build(&join.keys, stream).await`, once
+//! A broadcast table is built with `JoinTable::build(&join.keys, stream, &crew).await`, once
 //! `JoinTable::memory_needed(join.build.size)` has been reserved.
 
 mod batches;
 mod build_rows;
 mod candidates;
 mod collector;
+mod crew;
 mod exec;
 mod first;
+mod groups;
 mod in_place;
+mod key_forms;
 mod key_spans;
 mod keys;
 mod multiway;
@@ -38,6 +41,7 @@ mod table;
 
 pub use batches::shed_strings;
 pub use batches::{Coalescer, compact, widest_row};
+pub use crew::Crew;
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
 pub use in_place::InPlaceJoinExec;
 pub use multiway::{Chain, MultiwayExec};
@@ -47,7 +51,7 @@ pub use search::{Bound, Branch, BranchKey, Searchable, Searcher};
 pub use table::{Granter, JoinTable};
 
 /// In a list of build rows, stands for none.
-const NO_ROW: u32 = u32::MAX;
+pub const NO_ROW: u32 = u32::MAX;
 
 #[cfg(test)]
 mod tests;

@@ -43,14 +43,14 @@ pub fn is_integer(data_type: &DataType) -> bool {
     with_integers!(arrow::array::new_empty_array(data_type), _values => true, false)
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Packing {
     digits: Vec<Digit>,
     space: u64,
 }
 
 /// One column's place in a code. Its values take `0..span`, and a NULL that can match takes `span`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Digit {
     least: i128,
     span: u64,

@@ -53,8 +53,8 @@ pub struct Pass {
     step_rows: usize,
     pub chunk: Chunk,
     batches_done: usize,
-    /// Kept if the build side is preserved. Unless pairs are tested, a group's first row stands
-    /// for all of it.
+    /// Kept if the build side is preserved. Unless pairs are tested, the row that names a group
+    /// stands for all of it.
     build_matched: Option<BooleanBufferBuilder>,
     unmatched: Unmatched,
     /// Set once the pass searches, instead of listing all rows of a key.
@@ -189,7 +189,7 @@ impl Pass {
         let (Some(searcher), Some(groups)) = (&self.shape.searcher, self.table.groups()) else {
             return Ok(None);
         };
-        let pairs = hits.build.iter().map(|&group| groups.span(group).len() as u64).sum();
+        let pairs = groups.spans(&hits.build).map(|span| span.len() as u64).sum();
         if self.index.is_none() && pairs > 0 {
             self.index = searcher.index(&self.table, hits, pairs).await?;
         }

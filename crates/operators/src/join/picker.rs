@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, DictionaryArray, GenericByteViewArray, UInt8Array,
-    UInt32Array, make_array, new_null_array,
+    Array, ArrayData, ArrayRef, AsArray, Decimal128Array, DictionaryArray, GenericByteViewArray,
+    UInt8Array, UInt32Array, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
@@ -13,6 +13,7 @@ use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, UInt32Type};
 use datafusion::common::Result;
 use pivotwell_runtime::bits::{where_set, where_true};
 use pivotwell_runtime::gather::{gather, gather_32};
+use pivotwell_runtime::uuids;
 
 use super::NO_ROW;
 
@@ -127,6 +128,17 @@ impl<'a> Picker<'a> {
         match dictionary.as_string_view_opt() {
             Some(texts) => self.spell(codes, texts),
             None => self.spell(codes, dictionary.as_binary_view()),
+        }
+    }
+
+    /// Picks from the `words` of UUIDs, and spells them in the view type `wanted`.
+    pub fn pick_uuids(&self, words: &Decimal128Array, wanted: &DataType) -> ArrayRef {
+        let picked = self.values(words.values(), i128::cast_unsigned);
+        let texts = uuids::spell(&picked, self.nulls(words.nulls()));
+        match wanted {
+            // SAFETY: UUIDs are ASCII.
+            DataType::Utf8View => Arc::new(unsafe { texts.to_string_view_unchecked() }),
+            _ => Arc::new(texts),
         }
     }
 

@@ -1,9 +1,11 @@
-//! Finds the first build row that had a given code.
+//! Finds the build row that stands for all that have a given code.
 //!
 //! There are three layouts, by how thinly the codes are spread. A lookup handles a whole batch in
 //! loops whose loads do not depend on each other, so that their cache misses overlap.
 
 use std::hint::select_unpredictable;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pivotwell_runtime::bits::{set_offsets, where_true};
 use pivotwell_runtime::gather::gather_32;
@@ -17,7 +19,7 @@ const MOST_DENSE_CODES: u64 = 1 << 31;
 
 pub enum Slots {
     Dense(DenseSlots),
-    Hashed(Buckets),
+    Hashed(Arc<Buckets>),
 }
 
 impl Slots {
@@ -75,11 +77,11 @@ impl DenseSlots {
             None => codes,
         };
         let (last, slots) = (self.slots.len() as u32 - 1, &mut self.slots[..]);
-        // The loop is short and has no branch on a row, so its cache misses overlap.
-        for (place, row) in places.iter_mut().zip(first_row..) {
-            let slot = &mut slots[*place as usize];
-            *slot = select_unpredictable(*place == last, NO_ROW, row).min(*slot);
-            *place = *slot;
+        for (at, row) in (0..places.len()).zip(first_row..NO_ROW) {
+            prefetch(slots, places.get(at + AHEAD).map_or(0, |&later| later as usize));
+            let slot = &mut slots[places[at] as usize];
+            *slot = select_unpredictable(places[at] == last, NO_ROW, row).min(*slot);
+            places[at] = *slot;
         }
         places
     }
@@ -153,16 +155,16 @@ impl Ranks {
 }
 
 /// An open-addressed table. A slot holds a row in its low bits, and as much of the row's code as
-/// fits above them. A bucket fills from the front, and overflows into the next.
+/// fits above them. A bucket fills from the front, and overflows into the next. A slot is written once,
+/// so several threads can insert at the same time.
 pub struct Buckets {
     buckets: Vec<Bucket>,
     rows: u64,
     row_bits: u32,
 }
 
-#[derive(Clone, Copy)]
 #[repr(align(32))]
-struct Bucket([u64; 4]);
+struct Bucket([AtomicU64; 4]);
 
 /// Its row bits name no row.
 const EMPTY: u64 = u64::MAX;
@@ -170,7 +172,7 @@ const EMPTY: u64 = u64::MAX;
 impl Buckets {
     pub fn new(rows: usize) -> Self {
         let count = (rows / 2).max((rows * 2).min(1 << 14)) + 1;
-        let buckets = vec![Bucket([EMPTY; 4]); count];
+        let buckets = (0..count).map(|_| Bucket([EMPTY; 4].map(AtomicU64::new))).collect();
         Self { buckets, rows: rows as u64, row_bits: row_bits(rows) }
     }
 
@@ -179,37 +181,49 @@ impl Buckets {
         space.leading_zeros() >= row_bits(rows)
     }
 
-    /// Like [`DenseSlots::insert`]. The code that matches nothing is `skipped`.
-    pub fn insert(&mut self, codes: &[u64], skipped: u64, first_row: u32) -> Vec<u32> {
-        let mut groups = vec![NO_ROW; codes.len()];
+    /// Like [`DenseSlots::insert`], but a code's row is whichever was inserted first. The code that
+    /// matches nothing is `skipped`. Unless it `is_shared`, no other thread may insert meanwhile.
+    pub fn insert(&self, codes: &[u64], skipped: u64, first_row: u32, is_shared: bool) -> Vec<u32> {
         let (homes, row_bits) = (self.homes(codes), self.row_bits);
         let places = homes.iter().zip(&homes[AHEAD..]);
-        for (at, ((&code, group), (&home, &later))) in
-            codes.iter().zip(&mut groups).zip(places).enumerate()
-        {
-            prefetch(&self.buckets, later as usize);
-            if code != skipped {
-                *group = self.claim(home as usize, code << row_bits, first_row + at as u32);
+        let group = |((&code, row), (&home, &later)): ((&u64, u32), (&u32, &u32))| {
+            self.prefetch(later);
+            match code == skipped {
+                true => NO_ROW,
+                false => self.claim(home as usize, code << row_bits, row, is_shared),
             }
-        }
-        groups
+        };
+        codes.iter().zip(first_row..u32::MAX).zip(places).map(group).collect()
     }
 
     #[inline(always)]
-    fn claim(&mut self, mut position: usize, tag: u64, row: u32) -> u32 {
+    fn claim(&self, mut position: usize, tag: u64, row: u32, is_shared: bool) -> u32 {
         loop {
-            let bucket = &mut self.buckets[position];
-            let nearest = bucket.nearest(tag);
+            let bucket = &self.buckets[position];
+            let slots = bucket.read();
+            let nearest = nearest(slots, tag);
             if nearest < self.rows {
                 return nearest as u32;
             }
-            let used = bucket.0.iter().filter(|&&slot| slot != EMPTY).count();
-            if let Some(slot) = bucket.0.get_mut(used) {
-                *slot = tag | u64::from(row);
+            // The first slot that was seen empty, since another thread may have filled later ones.
+            let empty = slots.iter().rfold(1_u32, |bits, &it| bits << 1 | u32::from(it == EMPTY));
+            let Some(slot) = bucket.0.get(empty.trailing_zeros() as usize) else {
+                position = self.after(position);
+                continue;
+            };
+            if !is_shared {
+                slot.store(tag | u64::from(row), Relaxed);
                 return row;
             }
-            position = self.after(position);
+            if slot.compare_exchange(EMPTY, tag | u64::from(row), Relaxed, Relaxed).is_ok() {
+                return row;
+            }
         }
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, position: u32) {
+        prefetch(&self.buckets, position as usize);
     }
 
     /// The first round looks in each code's home, and has no branch. The few codes that may have
@@ -221,7 +235,7 @@ impl Buckets {
         for (at, ((&code, found), (&home, &later))) in
             codes.iter().zip(&mut found).zip(places).enumerate()
         {
-            prefetch(&self.buckets, later as usize);
+            self.prefetch(later);
             open[count] = at as u32;
             count += usize::from(!self.search(home, code, found));
         }
@@ -230,7 +244,7 @@ impl Buckets {
             for &at in &open {
                 let home = &mut homes[at as usize];
                 *home = self.after(*home as usize) as u32;
-                prefetch(&self.buckets, *home as usize);
+                self.prefetch(*home);
             }
             open.retain(|&at| {
                 !self.search(homes[at as usize], codes[at as usize], &mut found[at as usize])
@@ -242,11 +256,11 @@ impl Buckets {
     /// Looks in one bucket, and returns whether that settles what is `found`.
     #[inline(always)]
     fn search(&self, position: u32, code: u64, found: &mut u32) -> bool {
-        let bucket = &self.buckets[position as usize];
-        let nearest = bucket.nearest(code << self.row_bits);
+        let slots = self.buckets[position as usize].read();
+        let nearest = nearest(slots, code << self.row_bits);
         let hit = nearest < self.rows;
         *found = select_unpredictable(hit, nearest as u32, NO_ROW);
-        hit | (bucket.0[3] == EMPTY)
+        hit | (slots[3] == EMPTY)
     }
 
     /// The first bucket of each code, and [`AHEAD`] more.
@@ -268,12 +282,17 @@ impl Buckets {
 }
 
 impl Bucket {
-    /// The row of the slot with this tag, or else a number that is too large for a row.
     #[inline(always)]
-    fn nearest(&self, tag: u64) -> u64 {
-        let [a, b, c, d] = self.0.map(|slot| slot ^ tag);
-        a.min(b).min(c.min(d))
+    fn read(&self) -> [u64; 4] {
+        self.0.each_ref().map(|slot| slot.load(Relaxed))
     }
+}
+
+/// The row of the slot with this tag, or else a number that is too large for a row.
+#[inline(always)]
+fn nearest(slots: [u64; 4], tag: u64) -> u64 {
+    let [a, b, c, d] = slots.map(|slot| slot ^ tag);
+    a.min(b).min(c.min(d))
 }
 
 fn row_bits(rows: usize) -> u32 {

@@ -1,16 +1,16 @@
 //! The build side, indexed by key.
 //!
-//! Rows with the same key form a group, which is named by its first row. When every group has one
+//! Rows with the same key form a group, which is named by one of them. When every group has one
 //! row, that name is the answer to a lookup. Otherwise the groups' rows are listed one group after
 //! another, so that no chain is ever followed.
 
 use std::any::Any;
 use std::fmt;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_err, resources_err};
 use datafusion::execution::SendableRecordBatchStream;
@@ -23,11 +23,14 @@ use super::batches::memory_of;
 use super::build_rows::{BuildRows, BuildRowsBuilder};
 use super::candidates::Pairs;
 use super::collector::Collector;
+use super::crew::Crew;
+use super::groups::{Groups, Membership};
+use super::key_forms::KeyForm;
 use super::keys::{KeyColumns, retain_equal};
 use super::packing::Packing;
 use super::picker::Picker;
 use super::slots::{Buckets, DenseSlots, Ranks, Slots};
-use pivotwell_runtime::bits::{fill_nulls, where_true};
+use pivotwell_runtime::bits::fill_nulls;
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::hash::hash_rows;
 use pivotwell_runtime::pace::Pace;
@@ -50,7 +53,8 @@ const UNMATCHABLE: u64 = u64::MAX;
 pub struct JoinTable {
     pub(super) rows: Arc<BuildRows>,
     key_columns: KeyColumns,
-    /// The key columns' canonical values.
+    forms: Vec<KeyForm>,
+    /// The key columns' canonical values, in those forms.
     keys: Vec<ArrayRef>,
     /// `None` if codes are hashes, so that keys must be compared as well.
     packing: Option<Packing>,
@@ -70,20 +74,19 @@ pub(super) type Grant = Box<dyn Any + Send + Sync>;
 /// Reserves memory for as long as its answer is kept, without waiting, or says how much is free.
 pub type Granter = Arc<dyn Fn(Bytes) -> Result<Grant, Bytes> + Send + Sync>;
 
-/// The group that row `r` names is `members[starts[r]..starts[r + 1]]`.
-pub(super) struct Groups {
-    starts: Vec<u32>,
-    pub members: Vec<u32>,
-}
-
 impl JoinTable {
     /// The memory to reserve before building from a side of this size.
     pub fn memory_needed(side: Size) -> Bytes {
         Bytes(side.bytes.0 + side.rows.0 * OVERHEAD_PER_ROW as u64 + OVERHEAD_PER_TABLE as u64)
     }
 
-    /// Reads all of `side`, and reserves nothing. It can be dropped at any moment.
-    pub async fn build(keys: &[JoinKey], side: SendableRecordBatchStream) -> Result<Self> {
+    /// Reads all of `side`, and reserves nothing. It can be dropped at any moment. Whoever helps the
+    /// `crew` meanwhile does a part of the work.
+    pub async fn build(
+        keys: &[JoinKey],
+        side: SendableRecordBatchStream,
+        crew: &Crew,
+    ) -> Result<Self> {
         let schema = side.schema();
         let key_columns = KeyColumns::new(keys, Side::Build, &schema)?;
         let mut collector = Collector::new(side, STRIDE, None);
@@ -91,15 +94,14 @@ impl JoinTable {
         while let Some(chunk) = collector.next().await? {
             chunks.push(&chunk);
         }
-        Self::from_chunks(key_columns, chunks).await
+        Self::from_rows(key_columns, Arc::new(chunks.finish().await?), Some(crew)).await
     }
 
     /// What it holds now that it is built, which is usually well below [`Self::memory_needed`].
     pub fn memory(&self) -> Bytes {
         let is_copy = |key: &&ArrayRef| !self.rows.holds(key);
         let copies: usize = self.keys.iter().filter(is_copy).map(|key| memory_of(key)).sum();
-        let groups = self.groups.as_ref().map_or(0, |it| it.starts.len() + it.members.len());
-        let index = self.slots.memory() + groups * size_of::<u32>();
+        let index = self.slots.memory() + self.groups.as_ref().map_or(0, Groups::memory);
         Bytes((self.rows.memory() + copies + index) as u64)
     }
 
@@ -115,7 +117,7 @@ impl JoinTable {
         key_columns: KeyColumns,
         chunks: BuildRowsBuilder,
     ) -> Result<Self> {
-        Self::from_rows(key_columns, Arc::new(chunks.finish().await?)).await
+        Self::from_rows(key_columns, Arc::new(chunks.finish().await?), None).await
     }
 
     /// Its rows by the keys of `join`, which need not be those that it was built for.
@@ -145,75 +147,56 @@ impl JoinTable {
             let needed = Self::memory_needed(size);
             let refusal = |available| raise(Failure::Refused { join: join.id, needed, available });
             let grant = granter(needed).map_err(refusal)?;
-            let table = Self::from_rows(key_columns.clone(), self.rows.clone()).await?;
+            let table = Self::from_rows(key_columns.clone(), self.rows.clone(), None).await?;
             Result::<Index>::Ok((Arc::new(table), grant))
         };
         Ok(cell.get_or_try_init(build).await?.0.clone())
     }
 
-    async fn from_rows(key_columns: KeyColumns, all: Arc<BuildRows>) -> Result<Self> {
-        let mut pace = Pace::new();
+    async fn from_rows(
+        key_columns: KeyColumns,
+        all: Arc<BuildRows>,
+        crew: Option<&Crew>,
+    ) -> Result<Self> {
         let rows = all.len();
         if rows > MAX_ROWS {
             return resources_err!("a join table cannot hold {rows} rows");
         }
-        let keys = key_columns.values_of(|position| all.column(position))?;
+        let keys = key_columns.positions.iter().map(|&position| all.key(position));
+        let (forms, keys): (_, Vec<_>) = keys.collect::<Result<_>>()?;
+        let keys = key_columns.canonical(keys)?;
         let packing = Packing::of_columns(&keys, &key_columns.null_safe)
             .filter(|packing| Buckets::holds_whole(packing.space(), rows));
-        let slots = empty_slots(packing.as_ref(), &keys, rows, &mut pace).await;
-        let (groups, mixed, indexes, searches) = Default::default();
-        let mut table =
-            Self { rows: all, key_columns, keys, packing, slots, groups, mixed, indexes, searches };
-        table.index(&mut pace).await?;
-        Ok(table)
-    }
-
-    async fn index(&mut self, pace: &mut Pace) -> Result<()> {
-        // While no two rows share a key, a bit for each row says all that its group would.
-        let (mut matchable, mut group_of_row) = (Vec::new(), None);
-        for stride in strides(self.len()) {
-            let (first, groups) = (stride.start as u32, self.insert(&stride)?);
-            let rows = || (first..stride.end as u32).zip(groups.iter().copied());
-            let has_joiners = rows().fold(false, |any, (row, group)| any | (group < row));
-            if self.packing.is_none() && has_joiners {
-                let (probe, build) = rows().filter(|(row, group)| group < row).unzip();
-                let mut pairs = Pairs { probe, build };
-                let expected = pairs.len();
-                retain_equal(&self.keys, &self.keys, &mut pairs)?;
-                self.mixed |= pairs.len() < expected;
+        let (slots, parts, mixed) = match index_densely(packing.as_ref(), &keys, rows).await {
+            Some((slots, parts)) => (Slots::Dense(slots), parts, false),
+            None => {
+                let buckets = Arc::new(Buckets::new(rows));
+                let inserter = Inserter {
+                    buckets: buckets.clone(),
+                    key_columns: key_columns.clone(),
+                    keys: keys.clone(),
+                    packing: packing.clone(),
+                    is_shared: crew.is_some(),
+                };
+                let insert = move |number| inserter.insert(stride(number, rows));
+                let parts =
+                    crew.unwrap_or(&Crew::default()).map(rows.div_ceil(STRIDE), insert).await;
+                let (parts, mixed): (Vec<_>, Vec<_>) = parts.into_iter().collect::<Result<_>>()?;
+                (Slots::Hashed(buckets), parts, mixed.contains(&true))
             }
-            if has_joiners || group_of_row.is_some() {
-                let so_far = || groups_of_unique_rows(&matchable, self.len());
-                group_of_row.get_or_insert_with(so_far).extend(groups);
-            } else {
-                matchable.push(where_true(&groups, |group| group != NO_ROW));
-            }
-            pace.tick().await;
-        }
-        if let Some(group_of_row) = group_of_row {
-            self.groups = Some(Groups::new(&group_of_row, pace).await);
-        }
-        Ok(())
-    }
-
-    /// Returns the group of each of these `rows`.
-    fn insert(&mut self, rows: &Range<usize>) -> Result<Vec<u32>> {
-        let (keys, first) = (slice(&self.keys, rows), rows.start as u32);
-        Ok(match (&mut self.slots, &self.packing) {
-            (Slots::Dense(slots), Some(packing)) => {
-                slots.insert(packing.encode(&keys, rows.len()), first)
-            }
-            (Slots::Hashed(buckets), Some(packing)) => {
-                buckets.insert(&packing.encode(&keys, rows.len()), packing.space(), first)
-            }
-            (Slots::Hashed(buckets), None) => {
-                let mut codes = hashed_codes(&keys, rows.len())?;
-                if let Some(matchable) = self.key_columns.matchable_of(keys.iter()) {
-                    fill_nulls(&mut codes, &matchable, UNMATCHABLE);
-                }
-                buckets.insert(&codes, UNMATCHABLE, first)
-            }
-            (Slots::Dense(_), None) => return internal_err!("a dense table has no packing"),
+        };
+        let (groups, (indexes, searches)) = (Groups::new(&parts, rows).await, Default::default());
+        Ok(Self {
+            rows: all,
+            key_columns,
+            forms,
+            keys,
+            packing,
+            slots,
+            groups,
+            mixed,
+            indexes,
+            searches,
         })
     }
 
@@ -236,7 +219,7 @@ impl JoinTable {
         self.mixed
     }
 
-    /// Each probe row that has a group, in order, paired with the group's first row.
+    /// Each probe row that has a group, in order, paired with the row that names the group.
     pub(super) fn lookup(&self, keys: &[ArrayRef], rows: usize) -> Result<Pairs> {
         let is_hashed = matches!(self.slots, Slots::Hashed(_));
         let matchable = self.key_columns.matchable_of(keys.iter());
@@ -253,6 +236,7 @@ impl JoinTable {
     }
 
     fn lookup_all(&self, keys: &[ArrayRef], rows: usize) -> Result<Pairs> {
+        let keys = &self.in_own_forms(keys);
         let mut hits = match (&self.slots, &self.packing) {
             (Slots::Dense(slots), Some(packing)) => slots.find(packing.encode(keys, rows)),
             (Slots::Hashed(buckets), Some(packing)) => buckets.find(&packing.encode(keys, rows)),
@@ -260,14 +244,18 @@ impl JoinTable {
             (Slots::Dense(_), None) => return internal_err!("a dense table has no packing"),
         };
         if self.packing.is_none() && !self.mixed {
-            self.retain_equal(keys, &mut hits)?;
+            retain_equal(keys, &self.keys, &mut hits)?;
         }
         Ok(hits)
     }
 
     /// A row with a NULL that rules out a match is in no group, so here NULL may equal NULL.
     pub(super) fn retain_equal(&self, keys: &[ArrayRef], pairs: &mut Pairs) -> Result<()> {
-        retain_equal(keys, &self.keys, pairs)
+        retain_equal(&self.in_own_forms(keys), &self.keys, pairs)
+    }
+
+    fn in_own_forms(&self, keys: &[ArrayRef]) -> Vec<ArrayRef> {
+        self.forms.iter().zip(keys).map(|(form, keys)| form.of_probe(keys)).collect()
     }
 }
 
@@ -284,65 +272,66 @@ impl fmt::Debug for JoinTable {
     }
 }
 
-impl Groups {
-    async fn new(group_of_row: &[u32], pace: &mut Pace) -> Self {
-        // Each entry is a group's count, then its end, and after filling backwards its start.
-        let mut starts = vec![0u32; group_of_row.len() + 1];
-        for groups in group_of_row.chunks(STRIDE) {
-            for &group in groups.iter().filter(|&&group| group != NO_ROW) {
-                starts[group as usize] += 1;
-            }
-            pace.tick().await;
-        }
-        let mut total = 0;
-        for entry in &mut starts {
-            total += *entry;
-            *entry = total;
-        }
-        let mut members = vec![0; total as usize];
-        for stride in strides(group_of_row.len()).rev() {
-            for row in stride.rev().filter(|&row| group_of_row[row] != NO_ROW) {
-                let start = &mut starts[group_of_row[row] as usize];
-                *start -= 1;
-                members[*start as usize] = row as u32;
-            }
-            pace.tick().await;
-        }
-        Self { starts, members }
-    }
+/// Puts rows into a hashed table, a stride at a time and in any order.
+struct Inserter {
+    buckets: Arc<Buckets>,
+    key_columns: KeyColumns,
+    keys: Vec<ArrayRef>,
+    packing: Option<Packing>,
+    is_shared: bool,
+}
 
-    /// Where a group's rows are in `members`.
-    #[inline(always)]
-    pub fn span(&self, group: u32) -> Range<u32> {
-        self.starts[group as usize]..self.starts[group as usize + 1]
-    }
-
-    pub fn members_at(&self, span: Range<u32>) -> &[u32] {
-        &self.members[span.start as usize..span.end as usize]
+impl Inserter {
+    /// Also says whether a row has joined the group of another key.
+    fn insert(&self, rows: Range<usize>) -> Result<(Membership, bool)> {
+        let (keys, first) = (slice(&self.keys, &rows), rows.start as u32);
+        let insert = |codes: &[u64], skipped| {
+            Membership::new(first, self.buckets.insert(codes, skipped, first, self.is_shared))
+        };
+        if let Some(packing) = &self.packing {
+            return Ok((insert(&packing.encode(&keys, rows.len()), packing.space()), false));
+        }
+        let mut codes = hashed_codes(&keys, rows.len())?;
+        if let Some(matchable) = self.key_columns.matchable_of(keys.iter()) {
+            fill_nulls(&mut codes, &matchable, UNMATCHABLE);
+        }
+        let part = insert(&codes, UNMATCHABLE);
+        let Membership::Listed { groups, .. } = &part else { return Ok((part, false)) };
+        let other = |(row, &group): (u32, _)| select_unpredictable(row == group, NO_ROW, group);
+        let mut pairs = Pairs::of_found((first..NO_ROW).zip(groups).map(other).collect());
+        let expected = pairs.len();
+        retain_equal(&keys, &self.keys, &mut pairs)?;
+        Ok((part, pairs.len() < expected))
     }
 }
 
-async fn empty_slots(
+/// `None` if the codes are spread too thinly.
+async fn index_densely(
     packing: Option<&Packing>,
     keys: &[ArrayRef],
     rows: usize,
-    pace: &mut Pace,
-) -> Slots {
-    match packing {
-        Some(packing) if DenseSlots::suits_direct(packing.space(), rows) => {
-            Slots::Dense(DenseSlots::direct(packing.space()))
+) -> Option<(DenseSlots, Vec<Membership>)> {
+    let (packing, mut pace) = (packing?, Pace::new());
+    let codes = |stride: &Range<usize>| packing.encode(&slice(keys, stride), stride.len());
+    let mut slots = if DenseSlots::suits_direct(packing.space(), rows) {
+        DenseSlots::direct(packing.space())
+    } else if DenseSlots::suits_ranked(packing.space(), rows) {
+        let mut ranks = Ranks::new(packing.space());
+        for stride in strides(rows) {
+            ranks.add(&codes(&stride), packing.space() as u32);
+            pace.tick().await;
         }
-        Some(packing) if DenseSlots::suits_ranked(packing.space(), rows) => {
-            let mut ranks = Ranks::new(packing.space());
-            for stride in strides(rows) {
-                let codes = packing.encode(&slice(keys, &stride), stride.len());
-                ranks.add(&codes, packing.space() as u32);
-                pace.tick().await;
-            }
-            Slots::Dense(DenseSlots::ranked(ranks))
-        }
-        _ => Slots::Hashed(Buckets::new(rows)),
+        DenseSlots::ranked(ranks)
+    } else {
+        return None;
+    };
+    let mut parts = Vec::new();
+    for stride in strides(rows) {
+        let first = stride.start as u32;
+        parts.push(Membership::new(first, slots.insert(codes(&stride), first)));
+        pace.tick().await;
     }
+    Some((slots, parts))
 }
 
 fn hashed_codes(keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
@@ -352,16 +341,12 @@ fn hashed_codes(keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
     Ok(codes)
 }
 
-/// Each `matchable` row is its own group, and the others have none.
-fn groups_of_unique_rows(matchable: &[BooleanBuffer], capacity: usize) -> Vec<u32> {
-    let mut groups = Vec::with_capacity(capacity);
-    let rows = matchable.iter().flatten().zip(0..);
-    groups.extend(rows.map(|(is_matchable, row)| if is_matchable { row } else { NO_ROW }));
-    groups
+pub(super) fn strides(rows: usize) -> impl DoubleEndedIterator<Item = Range<usize>> {
+    (0..rows.div_ceil(STRIDE)).map(move |number| stride(number, rows))
 }
 
-pub(super) fn strides(rows: usize) -> impl DoubleEndedIterator<Item = Range<usize>> {
-    (0..rows).step_by(STRIDE).map(move |start| start..rows.min(start + STRIDE))
+fn stride(number: usize, rows: usize) -> Range<usize> {
+    number * STRIDE..rows.min((number + 1) * STRIDE)
 }
 
 fn slice(columns: &[ArrayRef], rows: &Range<usize>) -> Vec<ArrayRef> {

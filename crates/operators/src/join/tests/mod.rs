@@ -2,6 +2,7 @@
 //! may cost.
 
 mod differential;
+mod key_forms;
 mod limits;
 mod narrow;
 
@@ -22,7 +23,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Size};
 
-use super::{BuildSide, JoinCounters, JoinExec, JoinTable, MarkSink};
+use super::{BuildSide, Crew, JoinCounters, JoinExec, JoinTable, MarkSink};
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::exec::Exec;
 
@@ -91,7 +92,7 @@ impl Trial {
 
     async fn table(&self) -> JoinTable {
         let rows = self.source(&self.build).execute(0, Arc::default()).unwrap();
-        JoinTable::build(&self.join.keys, rows).await.unwrap()
+        JoinTable::build(&self.join.keys, rows, &Crew::default()).await.unwrap()
     }
 
     fn predicate(&self) -> Option<Arc<dyn PhysicalExpr>> {
