@@ -12,7 +12,7 @@ use arrow::datatypes::{ByteViewType, ToByteSlice};
 
 use crate::bits::fill_nulls;
 use crate::prefetch::{AHEAD, prefetch};
-use crate::simd::long_lengths;
+use crate::simd::{long_lengths, same_bytes};
 
 /// The longest string that a view holds in itself.
 pub const INLINE_BYTES: usize = MAX_INLINE_VIEW_LEN as usize;
@@ -192,29 +192,30 @@ pub fn equal_strings(left: &Views, right: &Views) -> Vec<bool> {
         return left.views.iter().zip(&*right.views).map(|(view, other)| view == other).collect();
     }
     match left.lengths().usual_most {
-        ..=16 => equal_in_words::<2>(left, right),
-        17..=24 => equal_in_words::<3>(left, right),
-        25..=40 => equal_in_words::<5>(left, right),
-        41..=64 => equal_in_words::<8>(left, right),
-        _ => equal_in_words::<0>(left, right),
+        ..=32 => equal_in_blocks::<1>(left, right),
+        _ => equal_in_blocks::<2>(left, right),
     }
 }
 
-/// A string of up to so many words takes no branch on its length.
-fn equal_in_words<const WORDS: usize>(left: &Views, right: &Views) -> Vec<bool> {
-    let (views, others): (&[u128], &[u128]) = (&left.views, &right.views);
+/// A string of up to so many blocks of 32 bytes takes no branch on its length.
+fn equal_in_blocks<const BLOCKS: usize>(left: &Views, right: &Views) -> Vec<bool> {
+    let (views, others): (&[u128], &[u128]) = (&left.views, &right.views[..left.views.len()]);
     let (buffers, other_buffers) = (left.buffers, right.buffers);
-    let equal = |(at, (view, other)): (usize, (&u128, &u128))| {
+    let equal = |at: usize| {
         others.get(at + AHEAD).into_iter().for_each(|&later| prefetch_string(later, other_buffers));
-        let (own, others) = (image(view, buffers), image(other, other_buffers));
-        let heads_differ = *view as u64 ^ *other as u64;
-        if own.len() > 8 * WORDS {
-            return heads_differ == 0 && own == others;
+        let (length, have_same_head) = (views[at] as u32, views[at] as u64 == others[at] as u64);
+        let (own, other) =
+            (Views::onward(views, buffers, at), Views::onward(others, other_buffers, at));
+        let blocks = |bytes: &'_ [u8]| bytes.as_chunks::<32>().0.first_chunk::<BLOCKS>().copied();
+        match (blocks(own), blocks(other)) {
+            (Some(own), Some(other)) if length as usize <= 32 * BLOCKS => {
+                let same = |it: usize| u64::from(same_bytes(&own[it], &other[it])) << (32 * it);
+                have_same_head & ((0..BLOCKS).map(same).sum::<u64>().trailing_ones() >= length)
+            }
+            _ => have_same_head && own[..length as usize] == other[..length as usize],
         }
-        let differs = |word| word_at(own, 8 * word) ^ word_at(others, 8 * word);
-        (0..WORDS).fold(heads_differ, |bits, word| bits | differs(word)) == 0
     };
-    views.iter().zip(others).enumerate().map(equal).collect()
+    (0..views.len()).map(equal).collect()
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_err, resources_err};
 use datafusion::execution::SendableRecordBatchStream;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bytes, Failure, Join, JoinKey, Rows, Side, Size};
 use tokio::sync::OnceCell;
@@ -82,19 +83,22 @@ impl JoinTable {
 
     /// Reads all of `side`, and reserves nothing. It can be dropped at any moment. Whoever helps the
     /// `crew` meanwhile does a part of the work.
-    pub async fn build(
-        keys: &[JoinKey],
+    pub fn build<'a>(
+        keys: &'a [JoinKey],
         side: SendableRecordBatchStream,
-        crew: &Crew,
-    ) -> Result<Self> {
-        let schema = side.schema();
-        let key_columns = KeyColumns::new(keys, Side::Build, &schema)?;
-        let mut collector = Collector::new(side, STRIDE, None);
-        let mut chunks = BuildRowsBuilder::new(schema, &key_columns.positions);
-        while let Some(chunk) = collector.next().await? {
-            chunks.push(&chunk);
-        }
-        Self::from_rows(key_columns, Arc::new(chunks.finish().await?), Some(crew)).await
+        crew: &'a Crew,
+    ) -> BoxFuture<'a, Result<Self>> {
+        // Unless the future is boxed here, it is compiled in the caller's crate and with its options.
+        Box::pin(async move {
+            let schema = side.schema();
+            let key_columns = KeyColumns::new(keys, Side::Build, &schema)?;
+            let mut collector = Collector::new(side, STRIDE, None);
+            let mut chunks = BuildRowsBuilder::new(schema, &key_columns.positions);
+            while let Some(chunk) = collector.next().await? {
+                chunks.push(&chunk);
+            }
+            Self::from_rows(key_columns, Arc::new(chunks.finish().await?), Some(crew)).await
+        })
     }
 
     /// What it holds now that it is built, which is usually well below [`Self::memory_needed`].

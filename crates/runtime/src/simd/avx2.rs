@@ -285,6 +285,16 @@ pub fn places_of_byte(bytes: &[u8; 32], wanted: u8) -> u32 {
     }
 }
 
+/// A bit for each place at which the two have the same byte.
+#[inline(always)]
+pub fn same_bytes(left: &[u8; 32], right: &[u8; 32]) -> u32 {
+    // SAFETY: the arrays have 32 bytes.
+    unsafe {
+        let [left, right] = [left, right].map(|it| _mm256_loadu_si256(it.as_ptr().cast()));
+        _mm256_movemask_epi8(_mm256_cmpeq_epi8(left, right)) as u32
+    }
+}
+
 /// A mask of the places of a UUID's four dashes, and its digits by their values.
 #[inline(always)]
 fn uuid_constants() -> (__m256i, __m256i) {

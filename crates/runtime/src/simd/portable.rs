@@ -64,6 +64,11 @@ pub fn places_of_byte(bytes: &[u8; 32], wanted: u8) -> u32 {
     bytes.iter().rfold(0, |bits, &byte| bits << 1 | u32::from(byte == wanted))
 }
 
+#[inline(always)]
+pub fn same_bytes(left: &[u8; 32], right: &[u8; 32]) -> u32 {
+    left.iter().zip(right).rfold(0, |bits, (left, right)| bits << 1 | u32::from(left == right))
+}
+
 const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
 
 pub fn uuid_word(text: &[u8; 36]) -> (u128, bool) {
