@@ -16,7 +16,7 @@ use pivotwell_runtime::exec::{Batches, Exec, Plan};
 
 /// The plan that took over, if any did. It is kept so that what it spills is counted.
 #[derive(Default)]
-pub(crate) struct Handover(OnceLock<Plan>);
+pub struct Handover(OnceLock<Plan>);
 
 impl Handover {
     pub fn run(&self, plan: Plan, context: Arc<TaskContext>) -> Result<Batches> {

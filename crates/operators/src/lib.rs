@@ -4,6 +4,8 @@ pub mod aggregate;
 pub mod handover;
 pub mod join;
 pub mod kernels;
+mod order_prefix;
+pub mod partition_sort;
 pub mod runtime_filter;
 pub mod sort;
 pub mod top_n;

@@ -43,10 +43,7 @@ pub(super) fn apply(
         Operator::Project(columns) => project(program, columns, input),
         Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input, frugal),
         Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input, thrift),
-        Operator::Window(spec) => {
-            let input = spec.top_n.iter().try_fold(input, |input, it| top_n(it, input))?;
-            window::window(program, spec, input, thrift)
-        }
+        Operator::Window(spec) => window::window(program, spec, input, thrift),
         Operator::Divert(_) => internal_err!("only a task can divert rows"),
         Operator::HotKeyFilter(filter) => hot_key_filter(filter, input),
         Operator::TopN(spec) => top_n(spec, input),
@@ -107,7 +104,7 @@ pub(super) fn in_order(order: LexOrdering, input: Plan, thrift: Thrift) -> Resul
     }
 }
 
-fn top_n(list: &TopN, input: Plan) -> Result<Plan> {
+pub(super) fn top_n(list: &TopN, input: Plan) -> Result<Plan> {
     let (schema, places) = (input.schema(), list.places as usize);
     let partition: Vec<_> = list.partition.iter().map(|&id| position(&schema, id)).try_collect()?;
     let order = list.order.iter().map(|key| {

@@ -1,10 +1,13 @@
 //! Window functions, over rows that are sorted by partition and order.
 //!
+//! Many short partitions that fit in memory are evaluated [in batches](batched). Otherwise:
+//!
 //! Ranks are counted as the rows go by. Other calls that look only a few rows ahead stream through
 //! DataFusion's bounded operator. The rest are evaluated a partition at a time: in memory if it
 //! fits, and else from rows spilled to disk. Results can be far larger than the rows, and are then
 //! made in pieces.
 
+mod batched;
 mod frames;
 mod giant;
 mod places;
@@ -45,7 +48,7 @@ use self::places::has_range_offset;
 pub(super) use self::ranges::{in_ranges, is_divided};
 use self::spilled_rows::SpilledPartition;
 pub(super) use self::spilled_rows::SpilledRows;
-use super::operator::in_order;
+use super::operator::{in_order, top_n};
 use super::project::ProjectExec;
 use super::stream::StreamExec;
 use super::{Plan, Thrift, columns_of, rename};
@@ -66,7 +69,20 @@ pub(super) fn window(
     let mut columns = columns_of(&input.schema())?;
     columns.extend(window.calls.iter().map(|call| call.0));
     let calls = window.calls.iter().map(|&(output, call)| Ok((output, program.expr(call)?)));
-    rename(program, append_calls(&calls.collect::<Result<Vec<_>>>()?, input, thrift)?, &columns)
+    let calls = calls.collect::<Result<Vec<_>>>()?;
+    let (written, limit) = (input.schema(), window.top_n.clone());
+    let calls = calls.iter().map(|&(output, call)| Call::bind(call, output, &written));
+    let calls = calls.collect::<Result<Arc<[_]>>>()?;
+    let bound = calls.clone();
+    let general = move |input| {
+        let input = limit.iter().try_fold(input, |input, it| top_n(it, input))?;
+        append_bound_calls(bound.to_vec(), input, |order, input| in_order(order, input, thrift))
+    };
+    let plan = match thrift {
+        Thrift::None => batched::or_else(calls, window.top_n.as_ref(), input, general)?,
+        _ => general(input)?,
+    };
+    rename(program, plan, &columns)
 }
 
 /// The input's columns, and one more for each of `calls`, which must share their partitions.
@@ -85,10 +101,18 @@ fn append_calls_after(
     sort: impl FnOnce(LexOrdering, Plan) -> Result<Plan>,
 ) -> Result<Plan> {
     let written = input.schema();
-    // This also hides what DataFusion knows of constants below, for which it would drop keys.
-    let input = ProjectExec::rename(input, without_views(&written))?.into_plan();
     let calls = calls.iter().map(|&(output, call)| Call::bind(call, output, &written));
-    let calls = calls.collect::<Result<Vec<_>>>()?;
+    append_bound_calls(calls.collect::<Result<_>>()?, input, sort)
+}
+
+fn append_bound_calls(
+    calls: Vec<Call>,
+    input: Plan,
+    sort: impl FnOnce(LexOrdering, Plan) -> Result<Plan>,
+) -> Result<Plan> {
+    // This also hides what DataFusion knows of constants below, for which it would drop keys.
+    let schema = without_views(&input.schema());
+    let input = ProjectExec::rename(input, schema)?.into_plan();
     let exprs = calls.iter().map(|call| call.expr.clone()).collect_vec();
     let Some(longest) = exprs.iter().max_by_key(|call| call.order_by().len()) else {
         return Ok(input);

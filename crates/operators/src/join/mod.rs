@@ -22,7 +22,7 @@ mod collector;
 mod crew;
 mod exec;
 mod first;
-mod groups;
+pub(crate) mod groups;
 mod in_place;
 mod key_forms;
 mod key_spans;
@@ -39,6 +39,7 @@ mod slots;
 mod spill;
 mod table;
 
+pub(crate) use batches::Widths;
 pub use batches::shed_strings;
 pub use batches::{Coalescer, compact, widest_row};
 pub use crew::Crew;
