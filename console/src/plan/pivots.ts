@@ -5,6 +5,7 @@ const NAMES: Record<string, string> = {
   shuffle_to_broadcast: "Shuffle → broadcast",
   in_place_to_shuffle: "In place → shuffle",
   shuffle_to_in_place: "Shuffle → in place",
+  aggregate_early: "Grouped before the join",
   swap_sides: "Swapped the sides",
   reorder_joins: "Reordered the joins",
   runtime_filter: "Runtime filter",

@@ -21,6 +21,7 @@ mod percentile;
 mod picks;
 mod reduction;
 mod texts;
+mod weighted;
 
 use std::sync::{Arc, LazyLock};
 
@@ -50,6 +51,7 @@ pub use self::numerics::{SPREAD, ZERO_LIKE};
 pub use self::ordered::IN_ORDER;
 pub use self::picks::PICK;
 use self::texts::Texts;
+pub use self::weighted::{Copies, keeping_states, weighted};
 use crate::functions::time::INTERVAL;
 use crate::functions::{
     PROVISIONAL_NUMERIC, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric,

@@ -1,6 +1,8 @@
 //! Estimates for a plan.
 
-use pivotwell_protocol::{Aggregate, ColumnId, ExprId, Layout, Operator, Side, Size, Value};
+use pivotwell_protocol::{
+    Aggregate, ColumnId, ExprId, Layout, Operator, Side, Size, Value, Weighting,
+};
 
 use crate::cost::Input;
 use crate::estimates::Estimates;
@@ -225,7 +227,11 @@ impl Estimates {
                 })
                 .collect(),
             Operator::PartialAggregate(aggregate) => {
-                let arguments = aggregate.calls.iter().flat_map(|call| read(call.call));
+                let arguments = aggregate.calls.iter().flat_map(|call| {
+                    let Weighting { weights, reads_states, .. } = &call.weighting;
+                    let own = if *reads_states { call.states.clone() } else { read(call.call) };
+                    own.into_iter().chain(weights.iter().copied())
+                });
                 aggregate.keys.iter().copied().chain(arguments).collect()
             }
             Operator::FinalAggregate(aggregate) => {

@@ -343,6 +343,11 @@ impl Planner {
                     .filter(|texts| !texts.is_empty())
                     .map(|texts| format!("Compute {texts}"))?
             }
+            Operator::PartialAggregate(aggregate)
+                if aggregate.calls.iter().any(|call| call.weighting.changes_input()) =>
+            {
+                aggregating("Partial aggregate", aggregate) + ", of groups from below a join"
+            }
             Operator::PartialAggregate(aggregate) => aggregating("Partial aggregate", aggregate),
             Operator::FinalAggregate(aggregate) => aggregating("Aggregate", aggregate),
             Operator::Window(window) => {

@@ -484,6 +484,7 @@ impl Planner {
             expected_work: expected.work(),
             straggler: None,
             overflowed: false,
+            pairs_weighed: 0.0,
             scan: scan.map(|scan| scan.id),
             estimated_source_rows: pipeline.source_rows,
             planned_fanouts: pipeline.fanouts.clone(),

@@ -265,7 +265,7 @@ impl Pipeline {
             Operator::FinalAggregate(aggregate) => {
                 self.repeatable &= !aggregate.calls.iter().any(|call| volatile(call.call));
                 self.is_partial = false;
-                let outputs = aggregate.calls.iter().map(|call| &call.output);
+                let outputs = aggregate.calls.iter().flat_map(|call| call.results());
                 self.columns = aggregate.group().iter().chain(outputs).copied().collect();
             }
             Operator::Window(window) => {

@@ -130,6 +130,8 @@ pub struct History {
     /// Its sides have changed places an odd number of times.
     pub mirrored: bool,
     pub resized: bool,
+    /// Its probe side, and its build side, have been grouped for the sake of an aggregate above.
+    pub grouped: [bool; 2],
     /// It is a part of a split join that has only some keys of its buckets.
     pub is_split_by_key: bool,
     /// The input rows of the slice for which it was last resized.
@@ -392,7 +394,7 @@ impl Apply {
                 to.extend(aggregate.group().iter().chain(states))
             }
             Operator::FinalAggregate(aggregate) => {
-                let outputs = aggregate.calls.iter().map(|call| &call.output);
+                let outputs = aggregate.calls.iter().flat_map(|call| call.results());
                 to.extend(aggregate.group().iter().chain(outputs))
             }
             Operator::Window(window) => {
@@ -491,6 +493,7 @@ impl History {
             filtered: false,
             build_ruled_out: self.probe_ruled_out,
             probe_ruled_out: self.build_ruled_out,
+            grouped: [self.grouped[1], self.grouped[0]],
             ..self
         }
     }

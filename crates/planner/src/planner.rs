@@ -364,6 +364,7 @@ impl Planner {
         self.keep_cutting(id);
         if self.settings.adaptive {
             decisive |= self.checkpoint(id) || self.owes_review();
+            decisive |= self.watch_pairs(id);
             decisive |= self.watch_fetches(id, slice, &finished.counts);
         }
         decisive |= self.must_leave_place(id);
@@ -477,7 +478,7 @@ impl Planner {
         self.allowance.earn(stage.forecast.report(slice, counts));
         let straggles = adapt::is_straggler(stage, slice, &self.costs).is_some();
         stage.straggler = straggles.then_some(slice);
-        let is_urgent = straggles | self.watch_fetches(id, slice, counts);
+        let is_urgent = straggles | self.watch_fetches(id, slice, counts) | self.watch_pairs(id);
         if self.watch_joins(id) | self.extrapolate(id) | is_urgent | self.owes_review() {
             self.advance()
         } else {

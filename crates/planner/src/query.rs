@@ -187,6 +187,9 @@ pub struct Column {
     /// Of the first column of a scan whose columns may be fetched late: two unused ids for its
     /// [`ROW_POSITION`](pivotwell_protocol::ROW_POSITION), one for the scan and one for the fetch.
     pub row_positions: Option<[ColumnId; 2]>,
+    /// Of an unused `bigint` that may become the weight of a group below a join: a `count(*)`. Nothing
+    /// is grouped below the joins of a query that has no such column.
+    pub weight_call: Option<ExprId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -208,6 +211,18 @@ pub struct Expr {
     pub keeps_first_match: bool,
     /// Of a scan's filter: it is true only where this column has a value in this span.
     pub confines: Option<(ColumnId, Span)>,
+    /// Of an aggregate's call, if it can take rows that have [weights](pivotwell_protocol::Weighting).
+    pub call: Option<CallTraits>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CallTraits {
+    /// A second copy of a row changes it, as it does a sum and not a minimum.
+    pub counts_copies: bool,
+    /// Its states can be made below a join, and be merged above it.
+    pub has_portable_states: bool,
+    /// It ignores a row in which all columns are NULL.
+    pub skips_nulls: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

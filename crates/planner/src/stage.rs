@@ -159,6 +159,8 @@ pub struct Launched {
     pub straggler: Option<usize>,
     /// It was seen to write far more than expected. More such slices may follow, so it is watched closely.
     pub overflowed: bool,
+    /// The rows that a join which fans out had made when the plan was last looked at for that.
+    pub pairs_weighed: f64,
     pub scan: Option<ScanId>,
     pub estimated_source_rows: f64,
     /// For each join step, its estimated rows out for each probe row: at launch, and now.

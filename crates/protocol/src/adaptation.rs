@@ -43,6 +43,7 @@ pub enum PivotKind {
     ChangeAlgorithm,
     InPlaceToShuffle,
     ShuffleToInPlace,
+    AggregateEarly,
 }
 
 /// How the two sides of a join meet.

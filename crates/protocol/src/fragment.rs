@@ -163,7 +163,7 @@ pub enum Operator {
     /// Yields the keys and every call's `states`. A group may come out more than once.
     /// If its input has those states already, it merges them.
     PartialAggregate(Aggregate),
-    /// Merges the output of a partial aggregate. Yields the keys and every call's `output`.
+    /// Merges the output of a partial aggregate. Yields the keys and every call's [results](AggregateCall::results).
     FinalAggregate(Aggregate),
     /// Sorts as the calls need, and yields its input and every call's output.
     Window(Window),
@@ -254,6 +254,34 @@ pub struct AggregateCall {
     /// Its states are as small for any number of rows as for one.
     pub is_bounded: bool,
     pub output: ColumnId,
+    pub weighting: Weighting,
+}
+
+impl AggregateCall {
+    /// What a final aggregate yields for it.
+    pub fn results(&self) -> &[ColumnId] {
+        if self.weighting.keeps_states { &self.states } else { std::slice::from_ref(&self.output) }
+    }
+}
+
+/// How a call differs from the query's once some rows have been grouped below a join. By default, not at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Weighting {
+    /// A partial aggregate counts each row as often as the product of these `bigint`s says. The NULL of
+    /// an outer join counts as 1.
+    pub weights: Vec<ColumnId>,
+    /// A partial aggregate reads the call's `states` in place of its arguments. NULL states are empty.
+    pub reads_states: bool,
+    /// A final aggregate yields the call's `states` in place of its `output`. They depend only on the
+    /// group's rows, and not on their order.
+    pub keeps_states: bool,
+}
+
+impl Weighting {
+    /// Whether a partial aggregate reads other columns for it than the query's call does.
+    pub fn changes_input(&self) -> bool {
+        self.reads_states || !self.weights.is_empty()
+    }
 }
 
 /// Window functions that share their partitioning and order.

@@ -224,3 +224,15 @@ fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {
     let scenario = world::Scenario { troubles, ..world::Scenario::random(&mut random) };
     world::World::new(scenario, random).run().map_err(|broken| format!("seed {seed}: {broken}"))
 }
+
+/// As [`simulate`], with aggregates over joins that fan out.
+pub fn simulate_fan_out(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let mut scenario = world::Scenario::random(&mut random);
+    scenario.cases = vec![queries::Builder::fan_out_case(&mut random)];
+    if seed.is_multiple_of(4) {
+        scenario.cases[0].bound_tables(&mut random);
+    }
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with joins that fan out, seed {seed}: {broken}"))
+}

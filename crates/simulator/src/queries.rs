@@ -1,5 +1,6 @@
 //! Random queries over random tables, with a catalog that lies, and their right answers.
 
+mod fan_out;
 mod hazards;
 mod late_columns;
 mod ordered_tables;
@@ -95,6 +96,7 @@ impl<'a> Builder<'a> {
     pub fn finish(mut self, part: Part, settings: Settings) -> Case {
         self.case.answer = part.rows.iter().map(|row| rows::pick(row, &part.columns)).collect();
         (self.case.query.root, self.case.query.output) = (part.relation, part.columns);
+        self.add_weights();
         Case { settings, ..self.case }
     }
 
@@ -333,14 +335,28 @@ impl<'a> Builder<'a> {
     }
 
     fn aggregate(&mut self, part: Part, keys: Vec<ColumnId>, summed: Vec<ColumnId>) -> Part {
-        let call = AggregateCall {
+        self.aggregate_each(part, keys, vec![summed])
+    }
+
+    /// A call for each list of columns. One without any counts the rows.
+    fn aggregate_each(
+        &mut self,
+        part: Part,
+        keys: Vec<ColumnId>,
+        lists: Vec<Vec<ColumnId>>,
+    ) -> Part {
+        let calls = Vec::from_iter(lists.into_iter().map(|summed| AggregateCall {
             call: self.expr(summed, false),
             states: vec![self.column()],
             is_bounded: true,
             output: self.column(),
-        };
-        let columns = keys.iter().copied().chain([call.output]).collect();
-        let aggregate = Aggregate { keys, sets: None, calls: vec![call] };
+            weighting: Default::default(),
+        }));
+        for call in &calls {
+            self.case.query.exprs[call.call.index()].call = Some(fan_out::SUM);
+        }
+        let columns = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect();
+        let aggregate = Aggregate { keys, sets: None, calls };
         let rows = rows::aggregate_finally(
             &aggregate,
             &rows::aggregate_partially(&self.case.query, &aggregate, &part.rows),

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use pivotwell_planner::query::Query;
-use pivotwell_protocol::{Aggregate, ColumnId, ExprId, JoinKey, JoinKind, Side, SortKey, Value};
+use pivotwell_protocol::{
+    Aggregate, ColumnId, ExprId, JoinKey, JoinKind, Side, SortKey, Value, Weighting,
+};
 use rand::{RngExt, SeedableRng};
 
 use crate::Random;
@@ -65,13 +67,19 @@ pub fn aggregate_partially(query: &Query, aggregate: &Aggregate, rows: &[Row]) -
         let call = &aggregate.calls[call];
         let counted = query.exprs[call.call.index()].columns.is_empty();
         let own = || if counted { Some(1) } else { evaluate(query, call.call, row) };
-        (call.states[0], row.get(&call.states[0]).copied().unwrap_or_else(own).unwrap_or(0))
+        let value = match &call.weighting {
+            Weighting { reads_states: true, .. } => row[&call.states[0]],
+            weighting if weighting.changes_input() => own(),
+            _ => row.get(&call.states[0]).copied().unwrap_or_else(own),
+        };
+        let weights = pick(row, &call.weighting.weights).into_iter().flatten();
+        (call.states[0], value.unwrap_or(0) * weights.product::<i64>())
     })
 }
 
 pub fn aggregate_finally(aggregate: &Aggregate, rows: &[Row]) -> Vec<Row> {
     group(aggregate, rows, |row, call| {
-        (aggregate.calls[call].output, row[&aggregate.calls[call].states[0]].unwrap_or(0))
+        (aggregate.calls[call].results()[0], row[&aggregate.calls[call].states[0]].unwrap_or(0))
     })
 }
 

@@ -1,3 +1,4 @@
+mod fan_out;
 mod in_place;
 mod late_columns;
 mod own_keys;

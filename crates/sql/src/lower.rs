@@ -27,6 +27,7 @@ pub(crate) mod testing;
 mod tests;
 mod top_n;
 mod unnest;
+mod weights;
 mod window;
 mod wording;
 
@@ -140,6 +141,7 @@ struct Lowering {
     round_numbers: Vec<ColumnId>,
     /// The results of aggregates in which only the order of the items can vary.
     unordered_lists: Vec<ColumnId>,
+    has_joins: bool,
     table_keys: TableKeys,
     /// The columns of each enforced key that a scan reads.
     scanned_keys: Vec<Vec<ColumnId>>,
@@ -191,6 +193,7 @@ impl Lowering {
             recursions: Vec::new(),
             round_numbers: Vec::new(),
             unordered_lists: Vec::new(),
+            has_joins: false,
             table_keys: state
                 .config_options()
                 .extensions
@@ -204,6 +207,7 @@ impl Lowering {
     fn finish(mut self, plan: &LogicalPlan, result: &DFSchema) -> Result<Lowered> {
         let Node { relation: root, columns: output } = self.lower(plan)?;
         self.define_row_positions()?;
+        self.define_weights()?;
         let Definitions { mut program, columns, exprs, tables, hides_rows, .. } = self.definitions;
         program.set_hides_rows(hides_rows);
         let fields = result.fields().iter();
@@ -233,7 +237,10 @@ impl Lowering {
                 let predicate = input.resolve(&filter.predicate, filter.input.schema())?;
                 self.filter(input, predicate)
             }
-            LogicalPlan::Join(join) => self.join(join),
+            LogicalPlan::Join(join) => {
+                self.has_joins = true;
+                self.join(join)
+            }
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
             LogicalPlan::Distinct(Distinct::All(input)) => self.distinct(input),
             LogicalPlan::Window(window) => self.window(window),

@@ -48,6 +48,14 @@ pub trait Total: Clone + Debug + Default + Send + Sync + 'static {
     fn allocated_bytes(&self) -> usize;
 }
 
+/// A total that can stand for several copies of its rows.
+pub trait Scalable: Total {
+    fn multiply(&mut self, copies: u64) -> Result<()>;
+
+    /// Gives it the one form that all totals of the same rows have, in whatever order those came.
+    fn normalize(&mut self) {}
+}
+
 #[derive(Debug)]
 pub struct Call {
     pub kind: Kind,

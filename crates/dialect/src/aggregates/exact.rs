@@ -136,6 +136,35 @@ impl Exact {
         self.allocated_bytes() - before
     }
 
+    pub fn multiply(&mut self, by: u64) {
+        let near = Term { mantissa: self.near, exponent: self.exponent }.trimmed();
+        match near.mantissa.checked_mul(by.into()).filter(|_| self.far.is_none()) {
+            Some(product) => (self.near, self.exponent) = (product, near.exponent),
+            None => *self = Self::of(self.value().times(&Fraction::whole(by))),
+        }
+    }
+
+    /// Afterwards, what it [writes](Self::write) depends only on its value.
+    pub fn normalize(&mut self) {
+        if self.far.is_some() {
+            *self = Self::of(self.value());
+        }
+    }
+
+    fn of(Fraction { mantissa, exponent }: Fraction) -> Self {
+        let zeros = mantissa.trailing_zeros().unwrap_or(0);
+        let (mantissa, exponent) = (mantissa >> zeros, exponent + zeros as i32);
+        if let Ok(near) = i128::try_from(&mantissa) {
+            return Self { near, exponent, far: None };
+        }
+        let mut sum = Self::default();
+        for (digit, at) in mantissa.iter_u64_digits().zip(0..) {
+            let term = Term { mantissa: digit.into(), exponent: exponent + at * DIGIT_BITS };
+            sum.add(term.negated_if(mantissa.sign() == Sign::Minus));
+        }
+        sum
+    }
+
     pub fn allocated_bytes(&self) -> usize {
         self.far
             .as_ref()
@@ -340,6 +369,29 @@ mod tests {
             prop_assert_eq!(sum(&[a, b]).over(1), a + b);
             prop_assert_eq!(sum(&[a]).over(count), a / count as f64);
             prop_assert_eq!(sum(&[a]).value().times(&sum(&[b]).value()).over(&Fraction::whole(1)), a * b);
+        }
+
+        #[test]
+        fn a_multiple_is_exact(values in prop::collection::vec(finite(), 0..20), by: u64) {
+            let mut multiple = sum(&values);
+            multiple.multiply(by);
+            let expected = sum(&values).value().times(&Fraction::whole(by));
+            prop_assert!(multiple.value().minus(&expected).is_zero());
+        }
+
+        #[test]
+        fn a_normalized_sum_is_written_alike_in_any_order(mut values in prop::collection::vec(finite(), 0..20)) {
+            values.extend([1e300, 1e-300, -1e300, -1e-300]);
+            let written = |values: &[f64]| {
+                let (mut sum, mut bytes) = (sum(values), vec![]);
+                sum.normalize();
+                sum.write(&mut bytes);
+                bytes
+            };
+            let (forwards, without) = (written(&values), written(&values[..values.len() - 4]));
+            values.reverse();
+            prop_assert_eq!(&forwards, &written(&values));
+            prop_assert_eq!(forwards, without);
         }
 
         #[test]

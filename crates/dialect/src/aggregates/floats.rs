@@ -8,8 +8,9 @@ use datafusion::arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::Result;
 
 use super::Kind;
-use super::accumulate::{Call, Total};
+use super::accumulate::{Call, Scalable, Total};
 use super::exact::{Exact, Term, read_count, write_count};
+use crate::error::{out_of_range, raise};
 use crate::functions::{lost_float, to_number};
 
 #[derive(Clone, Debug, Default)]
@@ -121,5 +122,18 @@ impl Total for FloatSum {
 
     fn allocated_bytes(&self) -> usize {
         self.finite.allocated_bytes() + self.infinite.as_deref().map_or(0, size_of_val)
+    }
+}
+
+impl Scalable for FloatSum {
+    /// Outside a sliding window it matters only whether there were infinities, so their counts stay.
+    fn multiply(&mut self, copies: u64) -> Result<()> {
+        self.count = self.count.checked_mul(copies).ok_or_else(|| raise(out_of_range("bigint")))?;
+        self.finite.multiply(copies);
+        Ok(())
+    }
+
+    fn normalize(&mut self) {
+        self.finite.normalize();
     }
 }

@@ -16,7 +16,7 @@ use pivotwell_runtime::lanes::{LANES, sum_by_group};
 use pivotwell_runtime::narrow::Narrow;
 
 use super::Kind;
-use super::accumulate::{Call, Total};
+use super::accumulate::{Call, Scalable, Total};
 use crate::error::{out_of_range, raise};
 use crate::functions::{Fault, Number, plain_numerics, to_number};
 
@@ -203,6 +203,23 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
 
     fn allocated_bytes(&self) -> usize {
         0
+    }
+}
+
+impl<const CARRIES: usize> Scalable for IntegerSum<CARRIES> {
+    fn multiply(&mut self, copies: u64) -> Result<()> {
+        let overflow = || raise(out_of_range("numeric value"));
+        let count = { self.count }.checked_mul(copies).ok_or_else(overflow)?;
+        if let Some(sum) = self.narrow().and_then(|sum| sum.checked_mul(copies.into())) {
+            (self.sum, self.count) = (sum, count);
+            return Ok(());
+        }
+        let product = ((BigInt::from(self.carries()) << 128) + { self.sum }) * copies;
+        let carries: BigInt = (&product + (BigInt::from(1) << 127)) >> 128;
+        let sum = i128::try_from(product - (&carries << 128)).map_err(|_| overflow())?;
+        let carries = i64::try_from(carries).ok().filter(|&it| it == 0 || CARRIES > 0);
+        *self = Self { sum, count, carries: [carries.ok_or_else(overflow)?; CARRIES] };
+        Ok(())
     }
 }
 

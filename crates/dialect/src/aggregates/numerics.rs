@@ -12,9 +12,10 @@ use datafusion::common::{Result, internal_err};
 use num_bigint::BigInt;
 
 use super::Kind;
-use super::accumulate::{Call, Total};
+use super::accumulate::{Call, Scalable, Total};
 use super::exact::{read_count, write_count};
 use super::floats::written;
+use crate::error::{out_of_range, raise};
 use crate::functions::{
     Extended, Function, Number, Numbers, as_given, define, numbers, plain_numeric, plain_numerics,
     to_number,
@@ -151,6 +152,21 @@ impl<const SQUARES: bool> Total for NumericSum<SQUARES> {
 
     fn allocated_bytes(&self) -> usize {
         self.bytes
+    }
+}
+
+impl Scalable for NumericSum<false> {
+    fn multiply(&mut self, copies: u64) -> Result<()> {
+        for part in &mut self.parts {
+            let count = part.count.checked_mul(copies);
+            part.count = count.ok_or_else(|| raise(out_of_range("bigint")))?;
+            part.sums[0] *= copies;
+        }
+        Ok(())
+    }
+
+    fn normalize(&mut self) {
+        self.parts.sort_by_key(|part| part.scale);
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod portions;
 mod sorted;
+mod weighting;
 
 use std::sync::Arc;
 
@@ -36,7 +37,8 @@ pub(super) fn partial(
 ) -> Result<Plan> {
     let mut states = aggregate.calls.iter().flat_map(|call| &call.states);
     let schema = input.schema();
-    let reduces = states.any(|state| schema.column_with_name(&state.to_string()).is_some());
+    let reduces = !aggregate.calls.iter().any(|call| call.weighting.changes_input())
+        && states.any(|state| schema.column_with_name(&state.to_string()).is_some());
     let over = |input| match reduces {
         true => over_states(
             program,
@@ -71,7 +73,7 @@ pub(super) fn whole(
         return merge(program, aggregate, partial(program, aggregate, input, frugal)?, thrift);
     }
     let plan = over_rows(program, aggregate, AggregateMode::Single, input, frugal)?;
-    rename(program, plan, &with_outputs(aggregate))
+    weighting::results(program, aggregate, plan)
 }
 
 fn over_rows(
@@ -102,8 +104,7 @@ fn over_rows(
         }
     };
     let (calls, filters) = (aggregate.calls.iter())
-        .map(|call| program.aggregate(call.call, &schema))
-        .map_ok(|bound| (bound.aggregate, bound.filter))
+        .map(|call| weighting::over_rows(program, call, &schema))
         .collect::<Result<(Vec<_>, Vec<_>)>>()?;
     let input = match required_order(&calls)? {
         Some(order) => Arc::new(SortExec::new(order, input)),
@@ -134,7 +135,7 @@ pub(super) fn merge(
         );
     }
     let plan = over_states(program, aggregate, AggregateMode::Final, input, thrift)?;
-    rename(program, plan, &with_outputs(aggregate))
+    weighting::results(program, aggregate, plan)
 }
 
 fn over_states(
@@ -179,7 +180,9 @@ fn bind_calls(program: &Program, aggregate: &Aggregate) -> Result<(Vec<Call>, Sc
         read.extend(columns.into_iter().filter_map(|column| column_id(&column.name)));
     }
     let arguments = program.schema(&read.into_iter().sorted().dedup().collect_vec())?;
-    let bind = |call: &AggregateCall| Ok(program.aggregate(call.call, &arguments)?.aggregate);
+    let bind = |call: &AggregateCall| {
+        weighting::finished(call, program.aggregate(call.call, &arguments)?.aggregate, &arguments)
+    };
     Ok((aggregate.calls.iter().map(bind).collect::<Result<_>>()?, arguments))
 }
 
@@ -214,7 +217,7 @@ fn bare_row() -> Plan {
 }
 
 fn with_outputs(aggregate: &Aggregate) -> Vec<ColumnId> {
-    let outputs = aggregate.calls.iter().map(|call| call.output);
+    let outputs = aggregate.calls.iter().flat_map(|call| call.results()).copied();
     aggregate.group().iter().copied().chain(outputs).collect()
 }
 

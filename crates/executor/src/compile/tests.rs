@@ -59,6 +59,7 @@ impl Fixture {
             let states = bound.state_fields().unwrap();
             let states = states.iter().map(|state| self.column(state.data_type())).collect();
             AggregateCall {
+                weighting: Default::default(),
                 call,
                 states,
                 is_bounded: false,

@@ -23,6 +23,7 @@ impl Planner {
         // A pivot that comes during a pause may change a join that has reached a gate.
         self.gates.clear();
         let path = address.path(pivot.takes_filters);
+        let path = &path[..path.len() - pivot.levels_above];
         let old = self.node_mut(path).clone();
         let before_split = (pivot.kind == PivotKind::SplitSkew).then(|| self.join_estimates());
         let halts = &old.stages() - &pivot.replacement.stages();

@@ -3,17 +3,19 @@
 //! It only chooses when and which. Each pivot is made by the same code, under the same rules and
 //! bounds, as when the counts call for it.
 
-use pivotwell_protocol::{ColumnId, JoinId, JoinStrategy, PivotKind, Settings, StageId, Strategy};
+use pivotwell_protocol::{
+    ColumnId, JoinId, JoinStrategy, PivotKind, Settings, Side, StageId, Strategy,
+};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::allowance::FREE_CHANGES;
 use super::consult::Place;
-use super::{Pivot, Review, Situation, in_place, reorder, resize, strategy, swap};
+use super::{Pivot, Review, Situation, aggregate_early, in_place, reorder, resize, strategy, swap};
 use crate::graph::Set;
 use crate::legality;
-use crate::plan::{Join, ScanId};
+use crate::plan::ScanId;
 use crate::planner::Planner;
 use crate::slicing::CutLimits;
 
@@ -31,6 +33,7 @@ enum Choice {
     Swap,
     Reorder,
     Resize,
+    AggregateEarly(Side),
 }
 
 /// What is left to chance about one thing. Asked again, it gets the same answer.
@@ -139,8 +142,7 @@ impl Planner {
             legality::may_change_strategy(join)
                 && !(probing && join.probe.driving_stages().is_empty())
         });
-        let choices =
-            open.flat_map(|place| choices(&situation, place.join).map(move |it| (place, it)));
+        let choices = open.flat_map(|place| choices(&situation, place).map(move |it| (place, it)));
         let choices: Vec<_> = choices.collect();
         let Some(&(place, choice)) = choices.choose(&mut random) else { return true };
         let (join, trigger) = (place.join, situation.about_build(place.join, REASON.into()));
@@ -171,6 +173,9 @@ impl Planner {
                     reorder::at_any_cost(&situation, head.join, head.scope(), &bias, seed, trigger)
                 })
             }
+            Choice::AggregateEarly(side) => place.summary.and_then(|summary| {
+                aggregate_early::at_any_cost(&situation, join, summary, side, trigger)
+            }),
             Choice::Resize => join.probe.driving_stages().first().map(|&stage| {
                 let rest = resize::cut_again(&situation, join, stage, false);
                 Pivot::new(PivotKind::Resize, join, trigger, rest).paid_by(join)
@@ -188,8 +193,11 @@ impl Planner {
     }
 }
 
-fn choices(situation: &Situation<'_>, join: &Join) -> impl Iterator<Item = Choice> + use<> {
-    let mut choices = vec![Choice::Reorder];
+fn choices(situation: &Situation<'_>, place: &Place<'_>) -> impl Iterator<Item = Choice> + use<> {
+    let (join, mut choices) = (place.join, vec![Choice::Reorder]);
+    if aggregate_early::may_aggregate_early(situation, join, place.summary) {
+        choices.extend([Side::Probe, Side::Build].map(Choice::AggregateEarly));
+    }
     match join.strategy {
         Strategy::Broadcast => choices.extend([Choice::Strategy(Strategy::Shuffle); 3]),
         Strategy::Shuffle if strategy::may_broadcast(situation, join) => {

@@ -5,7 +5,7 @@ use std::mem::take;
 
 use pivotwell_protocol::{ExprId, JoinId, Operator, PivotKind};
 
-use super::{RULES, RULES_FOR_MEMORY, Rule, Scope, Site, Situation};
+use super::{RULES, RULES_FOR_MEMORY, Rule, Scope, Site, Situation, Summary};
 use crate::checkpoint::Trigger;
 use crate::estimates::Estimates;
 use crate::graph::Graph;
@@ -54,6 +54,7 @@ pub struct Place<'a> {
     pub needed: Columns,
     pub filters: Vec<ExprId>,
     pub order_worth: f64,
+    pub summary: Option<Summary<'a>>,
 }
 
 impl Place<'_> {
@@ -141,10 +142,13 @@ impl Planner {
     /// Every join, each before those below it. The result's come before the shared subplans'.
     pub(crate) fn places(&self) -> Vec<Place<'_>> {
         let roots = self.plans.iter().zip(self.needed_of_roots()).enumerate();
-        let mut pending: Vec<_> =
-            roots.map(|(index, root)| (Address::of_plan(index), Vec::new(), 0.0, root)).collect();
+        let mut pending: Vec<_> = roots
+            .map(|(index, root)| (Address::of_plan(index), Vec::new(), 0.0, None, root))
+            .collect();
         let mut places = Vec::new();
-        while let Some((mut address, mut filters, order_worth, (plan, needed))) = pending.pop() {
+        while let Some((mut address, mut filters, order_worth, summary, (plan, needed))) =
+            pending.pop()
+        {
             self.estimates.effort.spend(10 + needed.len());
             let below =
                 plan.children().into_iter().zip(self.estimates.needed_of_children(plan, &needed));
@@ -166,13 +170,15 @@ impl Planner {
                 let path = [&address.path[..], &[at]].concat();
                 let filter_levels = passed.as_ref().map_or(0, |_| address.filter_levels + 1);
                 let worth = self.situation().order_worth_below(plan, at, &needed, order_worth);
-                (Address { path, filter_levels }, passed.clone().unwrap_or_default(), worth, child)
+                let (filters, summary) =
+                    (passed.clone().unwrap_or_default(), Summary::below(summary, plan, at));
+                (Address { path, filter_levels }, filters, worth, summary, child)
             }));
             if let Plan::Join(join) = plan {
                 if !legality::may_move(join, &self.estimates) {
                     (address.filter_levels, filters) = Default::default();
                 }
-                places.push(Place { address, join, needed, filters, order_worth });
+                places.push(Place { address, join, needed, filters, order_worth, summary });
             }
         }
         places
@@ -228,7 +234,7 @@ impl Planner {
     ) -> bool {
         let (situation, mut passed, mut proposal) = (self.situation(), Vec::new(), None);
         let mut is_cut_short = false;
-        for Place { address, join, needed, filters, order_worth } in self.places() {
+        for Place { address, join, needed, filters, order_worth, summary } in self.places() {
             let gate = gates.get(&join.id).copied();
             let review = review.as_deref();
             let undecided = !join.history.weighed && join.build.sealed_parts().is_some();
@@ -237,6 +243,7 @@ impl Planner {
                 needed: &needed,
                 filters: &filters,
                 order_worth,
+                summary,
                 review: review.filter(|it| it.joins.contains(&join.id)).map(|it| &it.trigger),
                 heads_graph: review.is_some_and(|it| it.heads_graph(join.id)),
                 decides: undecided && (gate.is_some() || !self.awaits_probe_side(join, &needed)),

@@ -13,6 +13,7 @@
 //! No rule can repeat without end. Either it uses up something in the join's
 //! [`History`](crate::plan::History), or it is paid for from the [`Allowance`].
 
+mod aggregate_early;
 mod algorithm;
 mod allowance;
 mod apply;
@@ -30,6 +31,7 @@ mod swap;
 #[cfg(test)]
 mod tests;
 
+use aggregate_early::Summary;
 pub use allowance::Allowance;
 pub use chaos::Chaos;
 pub use consult::{Address, Gate, Review};
@@ -56,6 +58,7 @@ const RULES: &[Rule] = &[
     prune::prune,
     in_place::must_shuffle,
     reorder::reorder,
+    aggregate_early::aggregate_early,
     strategy::too_large_to_broadcast,
     in_place::shuffle_instead,
     in_place::in_place_instead,
@@ -97,6 +100,7 @@ pub struct Site<'a> {
     pub filters: &'a [ExprId],
     /// What the joins in place above it would have to pay if its rows lost their order, as in a shuffle.
     pub order_worth: f64,
+    pub summary: Option<Summary<'a>>,
     /// Set if the estimates have changed since it was last weighed.
     pub review: Option<&'a Trigger>,
     /// It is the top of a join graph, whose order is under review.
@@ -122,6 +126,8 @@ pub struct Pivot {
     pub replacement: Plan,
     /// It also stands in the place of the [`Site::filters`].
     pub takes_filters: bool,
+    /// Or in the place of what is so many levels above the join.
+    pub levels_above: usize,
     /// The joins that get a row in the adaptation log.
     pub logged: Vec<JoinId>,
     /// The joins whose allowance it draws on.
@@ -144,6 +150,7 @@ impl Pivot {
             trigger,
             replacement: replacement.into(),
             takes_filters: false,
+            levels_above: 0,
             logged: vec![join.id],
             payers: Vec::new(),
             gives_up: Vec::new(),

@@ -91,6 +91,11 @@ pub enum Narrowing {
     Order,
     /// It distorts rows, until they meet the input that comes from these scans.
     Distortion(Scans),
+    /// A side of this join has been grouped, so what was counted of its fan-out no longer holds.
+    Grouping {
+        join: pivotwell_protocol::JoinId,
+        keys: Vec<(ColumnId, ColumnId)>,
+    },
 }
 
 impl Narrowing {
@@ -102,6 +107,10 @@ impl Narrowing {
                 scan.untried = scan.untried.or(unchecked);
             }
             Self::Values { column, distinct } => estimates.narrow(column, distinct),
+            Self::Grouping { join, ref keys } => {
+                estimates.join_corrections.remove(&join);
+                estimates.corrections.retain(|pair, _| !keys.contains(pair));
+            }
             Self::Order => {}
             Self::Distortion(ref scans) => estimates.guard_all(scans),
         }

@@ -31,6 +31,7 @@ fn ask(planner: &Planner, rule: Rule) -> Option<Pivot> {
     rule(
         &planner.situation(),
         &Site {
+            summary: None,
             order_worth: 0.0,
             join,
             needed,

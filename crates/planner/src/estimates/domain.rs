@@ -55,6 +55,11 @@ impl Domain {
         self.values() > 0.9 * self.table_rows
     }
 
+    /// The same, by statistics that nothing has put in doubt.
+    pub fn is_surely_key(&self) -> bool {
+        self.is_key() && self.least.is_none()
+    }
+
     fn values(&self) -> f64 {
         self.distinct / self.narrowed
     }

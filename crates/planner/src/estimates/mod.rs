@@ -55,6 +55,8 @@ pub struct Estimates {
     pub kept_shares: BTreeMap<ExprId, f64>,
     /// The estimated rows of each shared subplan.
     pub shared_rows: Vec<f64>,
+    /// The columns that may become weights, each with the call that counts it.
+    pub weights: Vec<(ColumnId, ExprId)>,
     pub in_place: crate::in_place::InPlaceNotes,
     /// By [`TableId`].
     listed_rows: Vec<Rows>,
@@ -123,7 +125,9 @@ impl Estimates {
     pub fn new(columns: Vec<Column>, exprs: Vec<Expr>, tables: Vec<Table>) -> Self {
         let table_rows = tables.iter().map(|table| table.catalog_rows.0 as f64).collect();
         let listed_rows = tables.iter().map(|table| table.files.files().summary().rows).collect();
-        Self { columns, exprs, tables, table_rows, listed_rows, ..Self::default() }
+        let weights = (0..).map(ColumnId).zip(&columns);
+        let weights = weights.filter_map(|(id, it)| Some((id, it.weight_call?))).collect();
+        Self { columns, exprs, tables, table_rows, listed_rows, weights, ..Self::default() }
     }
 
     pub fn add_scan(

@@ -41,8 +41,8 @@ impl Thrash {
     }
 
     pub fn pivot(&mut self, join: JoinId, pivot: &Adaptation) -> Verdict {
-        // A reorder names only one of the joins that it gives another build side.
-        if pivot.kind == PivotKind::ReorderJoins {
+        // A reorder, like an early aggregate, names only one of the joins that it gives another build side.
+        if matches!(pivot.kind, PivotKind::ReorderJoins | PivotKind::AggregateEarly) {
             self.reorders += 1;
             self.joins.values_mut().for_each(|history| history.strategies = 0);
         }
@@ -57,6 +57,7 @@ impl Thrash {
             PivotKind::SwapSides
             | PivotKind::ReorderJoins
             | PivotKind::Resize
+            | PivotKind::AggregateEarly
             | PivotKind::ShuffleToInPlace => *paid += 1,
             _ => {}
         }

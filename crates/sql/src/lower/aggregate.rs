@@ -8,6 +8,7 @@ use pivotwell_dialect::effects::is_unordered_list;
 use pivotwell_planner::query::Relation;
 use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId, GroupingSets, Value};
 
+use super::weights::call_traits;
 use super::{Lowering, Node};
 use crate::selectivity::Profile;
 
@@ -89,7 +90,9 @@ impl Lowering {
             definitions.column(&name, state.data_type(), Profile::of_type(state.data_type()))
         });
         let is_bounded = BOUNDED.contains(&physical.fun().name()) && !physical.is_distinct();
-        Ok(AggregateCall { call, states: states.try_collect()?, is_bounded, output })
+        let states = states.try_collect()?;
+        definitions.exprs[call.index()].call = call_traits(expr, &physical, &input)?;
+        Ok(AggregateCall { call, states, is_bounded, output, weighting: Default::default() })
     }
 }
 

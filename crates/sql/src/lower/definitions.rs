@@ -194,6 +194,7 @@ impl Definitions {
             columns,
             selectivity: 1.0,
             confines: None,
+            call: None,
             is_searchable: false,
             keeps_first_match: pivotwell_dialect::first_match_order(expr).is_some(),
             volatile: effects::is_volatile(expr, &schema),
