@@ -279,6 +279,9 @@ impl GroupsAccumulator for Groups {
             true => own.to_vec(),
             false => self.merged.convert_to_state(own, filter)?,
         };
+        if weights.is_empty() && states[0].null_count() == 0 {
+            return Ok(states);
+        }
         self.own.multiply(states, Some(&products(weights, own[0].len())?))
     }
 
