@@ -24,6 +24,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How can a join move nothing?](in-place-joins.md) | Each slice reads the parts of the other table that true bounds allow, and pivots if that is too much. |
 | [Why did late columns break the fifth promise?](regret-after-late-columns.md) | They were chosen once, from the catalog. Now counts choose again. |
 | [Which buckets are hot?](false-hot-buckets.md) | Those that stand out in the whole exchange. By single outputs, all 4,096 were. |
+| [How does a query stop making pairs that it only adds up?](aggregate-early.md) | It groups a side in mid-query, into exact states and a weight. Only counts choose that. |
 | [How long may the planner hold the thread?](bounded-planning.md) | For its counted fuel. Then it pauses, and a journaled entry lets it go on. |
 | [What happens to a scattered slice?](scattered-slices.md) | It is set aside, and the rest of its join stays in place. |
 | [How is skew split on a large cluster?](skew-by-key.md) | By key, and not by bucket. |

@@ -1,5 +1,6 @@
 """An aggregate that moves below a join in mid-query gives PostgreSQL's answer."""
 
+import contextlib
 import math
 from collections import Counter
 
@@ -7,8 +8,10 @@ import psycopg
 import pytest
 
 from harness.client import Client
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
+from harness.shell import Shell
+from tests.test_takeover import log_of, record_of
 
 #: Keys repeat on every side. Each table has NULL keys, keys of its own, and a key whose values are all NULL.
 TABLES = {
@@ -156,3 +159,27 @@ def test_a_join_that_does_not_fan_out_keeps_its_plan(servers):
     client, _ = servers
     run = client.run("SELECT a.service, sum(b.id) FROM many a JOIN many b USING (id) GROUP BY 1")
     assert len(run.rows) == 3 and not run.pivots("aggregate_early")
+
+
+def test_the_answer_outlives_its_coordinator_and_a_worker(tmp_path):
+    """The answer is too long for the pipe, so the query still runs whenever the two are killed."""
+    rows, groups, keys = 3_000_000, 3000, 10
+    sql = f"""SELECT a.i % {groups}, count(*), sum(b.i), repeat('x', 10000)
+        FROM generate_series(1, {rows}) a(i) JOIN generate_series(1, 100000) b(i)
+        ON a.i % {keys} = b.i % {keys} GROUP BY 1"""
+    with (
+        Cluster(tmp_path / "cluster", workers=3, coordinators=2) as cluster,
+        Shell(cluster.coordinators, sql) as shell,
+    ):
+        cluster.addresses = cluster.coordinators[1].doors
+        with contextlib.closing(Client(cluster)) as watcher:
+            wait_until(
+                lambda: "aggregate_early" in [row.kind for row in log_of(watcher, shell.tag)],
+                "the pivot",
+            )
+            cluster.workers[0].kill()
+            cluster.coordinators[0].kill()
+            answer = sorted(shell.rows(int, int, int, len))
+            assert record_of(watcher, shell.tag).takeovers > 0
+    each, sums = rows // groups, [sum(range(key or keys, 100_001, keys)) for key in range(keys)]
+    assert answer == [(it, each * 10_000, each * sums[it % keys], 10_000) for it in range(groups)]
