@@ -13,7 +13,7 @@ from harness.postgres import Postgres
 from harness.shell import Shell
 from tests.test_takeover import log_of, record_of
 
-#: Keys repeat on every side. Each table has NULL keys, keys of its own, and a key whose values are all NULL.
+#: Keys repeat on every side. Each has NULL keys, keys of its own, and a key with only NULL values.
 TABLES = {
     "orders": """SELECT i AS id, nullif(i % 23, 3) AS customer, nullif(i % 4, 0) AS service,
         CASE WHEN i % 23 <> 5 THEN nullif(i % 17, 1) END AS weight, 'n' || (i % 7)::text AS note,

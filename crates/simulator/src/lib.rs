@@ -229,9 +229,16 @@ fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {
 pub fn simulate_fan_out(seed: u64) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
     let mut scenario = world::Scenario::random(&mut random);
-    scenario.cases = vec![queries::Builder::fan_out_case(&mut random)];
-    if seed.is_multiple_of(4) {
-        scenario.cases[0].bound_tables(&mut random);
+    match seed % 5 {
+        0 => {}
+        1 => scenario.cases = vec![queries::Builder::hazardous_case(&mut random)],
+        _ => scenario.cases = vec![queries::Builder::fan_out_case(&mut random)],
+    }
+    for case in &mut scenario.cases {
+        case.add_weights();
+        if seed.is_multiple_of(4) {
+            case.bound_tables(&mut random);
+        }
     }
     let played = world::World::new(scenario, random).run();
     played.map_err(|broken| format!("with joins that fan out, seed {seed}: {broken}"))

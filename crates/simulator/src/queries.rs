@@ -96,7 +96,6 @@ impl<'a> Builder<'a> {
     pub fn finish(mut self, part: Part, settings: Settings) -> Case {
         self.case.answer = part.rows.iter().map(|row| rows::pick(row, &part.columns)).collect();
         (self.case.query.root, self.case.query.output) = (part.relation, part.columns);
-        self.add_weights();
         Case { settings, ..self.case }
     }
 

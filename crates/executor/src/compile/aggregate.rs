@@ -50,7 +50,11 @@ pub(super) fn partial(
         false => over_rows(program, aggregate, AggregateMode::Partial, input, frugal),
     };
     let mut collected = Vec::new();
-    for call in aggregate.calls.iter().filter(|call| !call.is_bounded && !call.weighting.reads_states && !reduces) {
+    for call in aggregate
+        .calls
+        .iter()
+        .filter(|call| !call.is_bounded && !call.weighting.reads_states && !reduces)
+    {
         let bound = program.aggregate(call.call, &schema)?.aggregate;
         collected.extend(Collector::of(&bound, &schema)?.map(|_| bound.expressions()[0].clone()));
     }

@@ -1,6 +1,6 @@
 //! Aggregates over joins whose keys repeat on both sides.
 
-use pivotwell_planner::query::{CallTraits, Expr};
+use pivotwell_planner::query::{CallTraits, Column, Expr};
 use pivotwell_protocol::{ExprId, Value};
 use rand::RngExt;
 
@@ -14,16 +14,17 @@ pub(super) const SUM: CallTraits =
 const WEIGHTS: usize = 3;
 const MOST_ROWS: usize = 150;
 
-impl<'a> Builder<'a> {
-    pub(super) fn add_weights(&mut self) {
-        let count = ExprId(self.case.query.exprs.len() as u32);
-        self.case.query.exprs.push(Expr { call: Some(SUM), ..Expr::default() });
-        for _ in 0..WEIGHTS {
-            let id = self.column();
-            self.case.query.columns[id.index()].weight_call = Some(count);
-        }
+impl Case {
+    /// Lets the planner group the sides of its joins.
+    pub fn add_weights(&mut self) {
+        let count = ExprId(self.query.exprs.len() as u32);
+        self.query.exprs.push(Expr { call: Some(SUM), ..Expr::default() });
+        let weight = Column { width: 8.0, weight_call: Some(count), ..Column::default() };
+        self.query.columns.extend(vec![weight; WEIGHTS]);
     }
+}
 
+impl<'a> Builder<'a> {
     pub fn fan_out_case(random: &'a mut Random) -> Case {
         let mut builder = Self::new([1, 1_000, 100_000][random.random_range(0..3)], random);
         let tables = builder.random.random_range(2..=5);
