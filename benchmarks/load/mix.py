@@ -1,7 +1,7 @@
 """Draws queries from `freight/peak_hour.toml`, whose head describes the format."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from random import Random
 from typing import NamedTuple
 
@@ -19,9 +19,15 @@ class Query(NamedTuple):
 
 
 class Mix:
-    def __init__(self, row_counts: Mapping[str, int], seed: int, users: int = 1):
+    def __init__(
+        self,
+        row_counts: Mapping[str, int],
+        seed: int,
+        users: int = 1,
+        without: Collection[str] = (),
+    ):
         templates = tomli.loads((_FOLDER / "peak_hour.toml").read_text())["query"]
-        self._templates = {template["name"]: template for template in templates}
+        self._templates = {it["name"]: it for it in templates if it["name"] not in without}
         self._row_counts, self._rng, self._users = row_counts, Random(seed), users
 
     def draw(self, count: int) -> list[Query]:

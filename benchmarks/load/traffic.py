@@ -42,8 +42,13 @@ class Outcome:
 class Traffic:
     """Each user has a pool of connections, which grows when all of them are busy."""
 
-    def __init__(self, connect: Callable[..., psycopg.Connection]):
-        self._connect = connect
+    def __init__(
+        self,
+        connect: Callable[..., psycopg.Connection],
+        limit_seconds: float = _TIME_LIMIT_SECONDS,
+        on_end: Callable[[Outcome], None] = lambda _: None,
+    ):
+        self._connect, self._limit_seconds, self._on_end = connect, limit_seconds, on_end
         self._idle: dict[str, list[psycopg.Connection]] = defaultdict(list)
         self._began = 0.0
 
@@ -95,6 +100,7 @@ class Traffic:
         outcome = Outcome(query, planned, sent, self._now(), cursor, error)
         if connection is not None and not connection.closed:
             self._idle[query.user].append(connection)
+        self._on_end(outcome)
         return outcome
 
     def _take(self, user: str) -> psycopg.Connection:
@@ -102,7 +108,7 @@ class Traffic:
             return self._idle[user].pop()
         except IndexError:
             connection = self._connect(user=user, prepare_threshold=None)
-            connection.execute(f"SET statement_timeout = {_TIME_LIMIT_SECONDS * 1000}")
+            connection.execute(f"SET statement_timeout = {round(self._limit_seconds * 1000)}")
             return connection
 
     def _now(self) -> float:

@@ -28,6 +28,14 @@ class Yardstick:
         self._expected = {sql: expect(sql) for sql in distinct}
         self.seconds_alone = {sql: self._best_alone(client, sql, tries) for sql in self._expected}
 
+    @classmethod
+    def of(cls, known: dict[str, tuple[float, Expected]]) -> "Yardstick":
+        """From each query's time alone and its answer."""
+        made = cls.__new__(cls)
+        made.seconds_alone = {sql: seconds for sql, (seconds, _) in known.items()}
+        made._expected = {sql: expected for sql, (_, expected) in known.items()}
+        return made
+
     def _best_alone(self, client: Client, sql: str, tries: tuple[str, ...]) -> float:
         best = float("inf")
         for adaptive in tries:

@@ -10,9 +10,8 @@ import time
 from pathlib import Path
 
 from benchmarks import scale
-from benchmarks.scale import steps
+from benchmarks.scale import peak_hour, steps, time_table
 from benchmarks.scale.lookups import lookups
-from benchmarks.scale.peak_hour import peak_hour, peak_hour_with_faults, small_tables
 from benchmarks.scale.trial import Trial
 from harness.statistics import LIES
 
@@ -24,29 +23,32 @@ _STEPS = {
         (steps.network, 120),
         (steps.load, 900),
         (steps.balance, 120),
-        (steps.joins, 600),
+        (steps.joins, 240),
         (steps.unordered_joins, 300),
         (lookups, 10),
-        (steps.misled_joins, 600),
+        (steps.misled_joins, 240),
         (steps.misled_unordered_joins, 300),
-        (steps.lost_machine, 120),
+        (steps.lost_machine, 180),
         (steps.wrong_way, 300),
         (steps.reverse, 60),
         (steps.thrash, 300),
         (steps.extract, 90),
         (steps.version_split, 90),
-        (small_tables, 300),
-        (peak_hour, 180),
-        (peak_hour_with_faults, 180),
+        (peak_hour.times_alone, 180),
+        (peak_hour.peak_hour, 60),
+        (peak_hour.capacity, 20),
+        (peak_hour.peak_hour_at_capacity, 120),
+        (peak_hour.peak_hour_with_faults, 120),
+        (peak_hour.long_queries, 420),
     )
 }
 #: A step that fills all its time gets this much more, to end what it has begun.
 _GRACE_SECONDS = {
     "lookups": 60,
-    "lost_machine": 60,
     "version_split": 90,
-    "peak_hour": 150,
-    "peak_hour_with_faults": 150,
+    **dict.fromkeys(("peak_hour", "peak_hour_at_capacity", "peak_hour_with_faults"), 90),
+    "capacity": 90,
+    "long_queries": 60,
 }
 _USUAL_END_SECONDS = 10
 _RECOVERY_SECONDS = 20
@@ -84,8 +86,11 @@ def parse_options() -> argparse.Namespace:
     add("--totals", type=Path, help="what the example `totals` has printed")
     add("--lie", choices=LIES, default="inverted")
     add("--repeats", type=int, default=1)
-    add("--limit", type=float, default=240, help="seconds that a query may take")
-    add("--clients", type=int, default=200, help="with which the capacity is found")
+    add("--patience", type=float, default=1, help="multiplies the time limit of each query alone")
+    add("--traffic-limit", type=float, default=30, help="seconds for a query of the peak hour")
+    add("--rate", type=float, default=3, help="queries a second, in peak_hour")
+    add("--loss-at", type=float, default=0, help="the Unix time at which lost_machine loses one")
+    add("--clients", type=int, default=16, help="with which the capacity is found")
     add("--ends-at", type=float, default=math.inf, help="the Unix time when the machines go")
     return parser.parse_args()
 
@@ -118,6 +123,10 @@ def take_step(trial: Trial, name: str, seconds: float) -> None:
             trial.save_memory()
     finally:
         signal.alarm(0)
+    if table := time_table.of_step(name, trial.lines()):
+        print(table, flush=True)
+        with trial.options.out.with_suffix(".md").open("a") as file:
+            print(table, file=file)
 
 
 def seconds_for_the_first(remaining: list[tuple[str, float]], left: float) -> float:

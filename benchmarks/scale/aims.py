@@ -1,13 +1,12 @@
-"""Judges the largest run of the scale benchmark against its aims, and says where its time went."""
+"""Judges the largest run of the scale benchmark against its aims."""
 
 import math
 import statistics
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
 
 from benchmarks.scale.steps import JOINS, UNORDERED_JOINS
+from benchmarks.scale.time_table import Line, limit
 
-Line = dict[str, Any]
 #: What was measured, the figure, the aim and the verdict.
 Row = tuple[str, str, str, str]
 
@@ -15,7 +14,6 @@ UNORDERED = tuple(f"unordered {name}" for name in UNORDERED_JOINS)
 MISJUDGED = ("wrong_way", "unordered wrong_way", "reverse")
 _CALM_STEPS = ("joins", "misled_joins", "unordered_joins", "misled_unordered_joins")
 _THRASH_RUNS = 6
-_LONGEST_SHOWN = 3
 
 
 def seconds(lines: list[Line], query: str, truthful: bool) -> float:
@@ -54,28 +52,81 @@ def _sum(values: list[float]) -> float:
 
 
 def verdicts(small: list[Line], large: list[Line]) -> list[Row]:
-    return [*_joins(small, large), *_faults(large), *_traffic(large), *_promises(large)]
+    joins = [*_joins(small, large), *_calm_work(small, large), *_loading(small, large)]
+    return [*joins, *_faults(large), *_traffic(large), *_promises(large)]
+
+
+def _slowness(small: list[Line], large: list[Line]) -> float:
+    """How much longer the fixed computation took the median machine of the large cluster."""
+    few, many = (
+        statistics.mean(
+            [it["compute_seconds"]["50"] for it in _having(lines, "machines")] or [math.nan]
+        )
+        for lines in (small, large)
+    )
+    return float(many / few)
 
 
 def _joins(small: list[Line], large: list[Line]) -> Iterator[Row]:
-    stored = {it["table"]: it["stored_bytes"] for it in _having(large, "table", "load")}
-    yield _judge("Stored tables", _sum([*stored.values()]) / 1e12, "at least", 2, "{:.2f} TB")
+    slowness, aim = _slowness(small, large), 0.8 if large[0]["workers"] <= 240 else 0.7
     for truthful in (False, True):
         kind, five = f"{truthful} statistics".lower(), total(large, JOINS, truthful)
-        yield _judge(f"The five joins, {kind}", five, "at most", 25, "{:.1f} s")
-        for what, queries, aim in (("the five", JOINS, 0.7), ("two in no order", UNORDERED, 0.5)):
-            kept = total(small, queries, truthful) / total(large, queries, truthful)
-            yield _judge(f"Efficiency of {what}, {kind}", kept, "at least", aim, "{:.0%}")
-    five = total(small, JOINS, False)
-    yield _judge("The five on the smallest cluster", five, "at most", 14.3, "{:.1f} s")
+        yield _judge(f"The five joins, {kind}", five, "at most", 12, "{:.1f} s")
+        kept = total(small, JOINS, truthful) / five
+        what = (
+            f"Their efficiency, for machines {slowness:.2f} times as slow ({kept:.0%} as measured)"
+        )
+        yield _judge(what, kept * slowness, "at least", aim, "{:.0%}")
+    for run in _runs(large, "unordered_joins", "misled_unordered_joins"):
+        took, least = run["seconds"] if run["outcome"] == "right" else math.inf, limit(run, large)
+        what = f"{run['query']}, {run['variant']}: {took:.1f} s over a limit of {least:.1f}"
+        yield _judge(what, took / least, "at most", 2, "{:.1f}")
     for query in (*JOINS, *UNORDERED, *MISJUDGED):
         true, false = seconds(large, query, True), seconds(large, query, False)
         regret = math.inf if math.inf in (true, false) else false / true
         aim = 1.5 if query in MISJUDGED else 1.3
         yield _judge(f"Regret of {query}", regret, "at most", aim, "{:.2f}")
-    calm = [it for it in _runs(large, *_CALM_STEPS) if it.get("cpu_seconds")]
-    worst = max((it["discarded_cpu_seconds"] / it["cpu_seconds"] for it in calm), default=math.nan)
-    yield _judge("Work repeated with no fault, in the worst join", worst, "at most", 0.02, "{:.1%}")
+
+
+def _calm_work(small: list[Line], large: list[Line]) -> Iterator[Row]:
+    def worst(figure: Callable[[Line], float], *steps: str) -> float:
+        runs = [it for it in _having(_runs(large, *steps), "finishes") if it["cpu_seconds"]]
+        return max(map(figure, runs), default=math.nan)
+
+    def tail(run: Line) -> float:
+        stage = max(run["finishes"], key=lambda it: it["last"] - it["launched"])
+        return float((stage["last"] - stage["most"]) / (stage["last"] - stage["launched"]))
+
+    def processor(lines: list[Line], query: str) -> float:
+        runs = [it for it in _having(_runs(lines), "cpu_seconds") if it["query"] == query]
+        each: list[float] = [it["cpu_seconds"] / it["workers"] for it in runs]
+        return statistics.median(each or [math.nan])
+
+    repeated = worst(lambda it: it["discarded_cpu_seconds"] / it["cpu_seconds"], *_CALM_STEPS)
+    yield _judge(
+        "Work repeated with no fault, in the worst join", repeated, "at most", 0.01, "{:.1%}"
+    )
+    what, five = "From 90% of the workers to the last, in the worst of the five", _CALM_STEPS[:2]
+    yield _judge(what, worst(tail, *five), "at most", 0.1, "{:.0%}")
+    remote = worst(lambda it: it["remote_file_bytes"][0][0] / max(1, it["bytes_scanned"]), *five)
+    yield _judge(
+        "Scanned bytes from other workers, in the worst", remote, "at most", 0.02, "{:.1%}"
+    )
+    for query in UNORDERED:
+        times = processor(large, query) / processor(small, query) / _slowness(small, large)
+        what = f"A worker's processor time in {query} over the smallest cluster's, corrected"
+        yield _judge(what, times, "at most", 1.25, "{:.2f}")
+
+
+def _loading(small: list[Line], large: list[Line]) -> Iterator[Row]:
+    few, many = (
+        _sum([it["seconds"] + it["analyze_seconds"] for it in _having(lines, "table", "load")])
+        for lines in (small, large)
+    )
+    stored = {it["table"]: it["stored_bytes"] for it in _having(large, "table", "load")}
+    what = f"Loading {sum(stored.values()) / 1e12:.2f} TB: {many:.0f} s over {few:.0f}, corrected"
+    aim = 1.3 if large[0]["workers"] <= 240 else 1.5
+    yield _judge(what, many / few / _slowness(small, large), "at most", aim, "{:.2f}")
 
 
 def _faults(lines: list[Line]) -> Iterator[Row]:
@@ -89,22 +140,30 @@ def _faults(lines: list[Line]) -> Iterator[Row]:
     yield _judge("Pivots in mid-stream from real counts", _sum([*map(len, counted)]), "at least", 1)
     begun = _sum([sum(slices_kept > 0 for _, slices_kept in it) for it in counted])
     yield _judge("Those of a join that had committed slices", begun, "at least", 1)
-    added, how = math.nan, ""
     for line in _having(lines, "seconds_with_a_loss"):
-        if line["seconds_with_a_loss"]:
-            calm = statistics.median(line["calm_seconds"] or [seconds(lines, UNORDERED[0], True)])
-            added, how = max(line["seconds_with_a_loss"]) - calm, f" to a join of {calm:.1f} s"
-    what = f"A lost machine adds{how}, with the time to notice it"
-    yield _judge(what, added, "at most", 3, "{:.1f} s")
+        calm = statistics.median(line["calm_seconds"] or [seconds(lines, UNORDERED[0], True)])
+        struck = max(line["seconds_with_a_loss"], default=math.nan)
+        what = f"A shuffle of {calm:.1f} s that loses a worker, over a calm one"
+        yield _judge(what, struck / calm, "at most", 1.15, "{:.2f}")
 
 
 def _traffic(lines: list[Line]) -> Iterator[Row]:
-    for step, aim in (("peak_hour", 2), ("peak_hour_with_faults", 3)):
-        for it in _having(lines, "slowdown", step):
-            what = f"p99 slowdown of {step}, {it['seconds']} s at {it['per_second']:.0f} a second"
-            yield _judge(what, it["slowdown"]["99"], "at most", aim, "{:.1f}")
-        longest = max((it["seconds"] for it in _having(lines, "slowdown", step)), default=math.nan)
-        yield _judge(f"Length of {step}", longest, "at least", 180, "{:.0f} s")
+    for it in _having(lines, "slowdown"):
+        what = f"p99 slowdown of {it['step']}, {it['queries']} at {it['per_second']:.1f} a second"
+        aim = 3 if it["step"] == "peak_hour_with_faults" else 2
+        yield _judge(what, it["slowdown"]["99"], "at most", aim, "{:.1f}")
+        yield _judge(
+            "Its busiest sender over the mean",
+            it.get("busiest_sender", math.nan),
+            "at most",
+            5,
+            "{:.1f}",
+        )
+    for it in _having(lines, "spent", "long_queries"):
+        busy = 1 - it["spent"]["idle"] / sum(it["spent"].values())
+        yield _judge(
+            f"Busy slots under {it['queries']} long queries", busy, "at least", 0.85, "{:.0%}"
+        )
     rates = [it["per_second"] for it in _having(lines, "per_second", "lookups")] or [math.nan]
     yield _judge("Lookups a second", statistics.median(rates), "at least", 2000)
 
@@ -153,23 +212,3 @@ def resources(lines: list[Line]) -> dict[str, str]:
         if cores:
             found[f"The coordinator's cores in {step}"] = f"{max(cores):.2f}"
     return found
-
-
-def where_the_time_went(lines: list[Line]) -> Iterator[str]:
-    """Each calm join's totals, longest stages, costliest steps and discarded work."""
-    for run in _having(_runs(lines, *_CALM_STEPS), "steps"):
-        cpu, idle = (run[it] / run["workers"] for it in ("cpu_seconds", "idle_seconds"))
-        yield (
-            f"{run['query']}, {run['variant']}: {run['seconds']:.1f} s; a worker computed for "
-            f"{cpu:.1f} and was idle for {idle:.1f}; the coordinator used "
-            f"{run['coordinator_seconds']:.1f}; {run['bytes_shuffled'] / 1e9:.1f} GB shuffled; "
-            f"{run.get('faults')} faults; {run['detours']} detours"
-        )
-        stages = sorted(run.get("stages", []), key=lambda it: it[1] - it[2])
-        for title, began, ended, attempts in stages[:_LONGEST_SHOWN]:
-            yield f"    from {began:.1f} to {ended:.1f} s, {attempts} attempts: {title}"
-        for _, title, spent, computed, _ in run["steps"][:_LONGEST_SHOWN]:
-            yield f"    {spent:.0f} s of slots, {computed:.0f} of processor: {title}"
-        for reason, attempts, _, computed in run["discards"]:
-            if computed:
-                yield f"    {computed:.0f} s of processor discarded, {attempts} attempts: {reason}"

@@ -11,7 +11,7 @@ from pathlib import Path
 from matplotlib.figure import Figure
 from tabulate import tabulate
 
-from benchmarks.scale import aims
+from benchmarks.scale import aims, time_table
 from benchmarks.scale.aims import MISJUDGED, UNORDERED, seconds
 from benchmarks.scale.steps import JOINS
 
@@ -77,7 +77,10 @@ def main() -> None:
     small, large = sizes[min(sizes)], sizes[max(sizes)]
     heads = ["", f"{max(sizes)} workers", "Aim", ""]
     verdicts = tabulate(aims.verdicts(small, large), heads, "github", disable_numparse=True)
-    times = "\n".join(aims.where_the_time_went(large))
+    steps = [
+        (it, lines) for lines in sizes.values() for it in dict.fromkeys(it["step"] for it in lines)
+    ]
+    times = "\n".join(filter(None, (time_table.of_step(*it) for it in steps)))
     print(verdicts, table(sizes), table_of_resources(sizes), times, sep="\n\n")
     if options.plot:
         plot(sizes, options.plot)

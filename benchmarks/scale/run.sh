@@ -3,6 +3,7 @@
 #
 #   run.sh PROGRAM CERTIFICATES DIR OUT worker COORDINATOR_HOST OWN_HOST
 #   run.sh PROGRAM CERTIFICATES DIR OUT coordinator OPTION... STEP...
+#   run.sh PROGRAM CERTIFICATES DIR OUT steps OPTION... STEP...    more steps, in the foreground
 #
 # The options and steps are those of `python -m benchmarks.scale`, and its results go to
 # OUT/results.jsonl. A worker first takes part in the step `machines`, so that must come first. DIR
@@ -35,5 +36,8 @@ coordinator)
     python3 -m benchmarks.scale --coordinator-pid $! --out "$out/results.jsonl" "$@" >"$out/steps.log" 2>&1 &
     echo $! >"$dir/steps.pid"
     ;;
-*) echo "the role is coordinator or worker" >&2 && exit 2 ;;
+steps)
+    python3 -m benchmarks.scale --coordinator-pid "$(cat "$dir/pid")" --out "$out/results.jsonl" "$@" >>"$out/steps.log" 2>&1
+    ;;
+*) echo "the role is coordinator, worker or steps" >&2 && exit 2 ;;
 esac

@@ -43,6 +43,13 @@ TABLES = [
     "carriers",
 ]
 
+#: Seconds, about four times each query's aim, so that no runaway uses up the machines' time.
+_LIMITS = {
+    **dict(zip(JOINS, (10, 10, 20, 15, 15), strict=True)),
+    "unordered 03_correlation_across_a_join": 45,
+    "unordered 09_late_skew": 120,
+}
+_SHARE_BEFORE_THE_LOSS = 0.75
 _BALANCED_SHARE = 0.75
 _NUMBERS_PER_WORKER = 10_000_000
 _BLIND = {"file_statistics": "off"}
@@ -92,10 +99,11 @@ def load(trial: Trial) -> None:
     made["watched"] = f"{made['claims']} WHERE claim_id % {every:.0f} = 0"
     for name, source in made.items():
         trial.client.execute(f"DROP TABLE IF EXISTS {name}")
-        began = time.perf_counter()
+        first_query, began = trial.last_query() + 1, time.perf_counter()
         _try_twice(trial, f"CREATE TABLE {name} AS SELECT * FROM {source}")
         created = time.perf_counter()
         _try_twice(trial, f"ANALYZE {name}")
+        analyzed = time.perf_counter()
         (table,) = trial.client.records(f"SELECT * FROM system.tables WHERE name = '{name}'")
         trial.save(
             table=name,
@@ -103,7 +111,9 @@ def load(trial: Trial) -> None:
             files=table.files,
             stored_bytes=table.file_bytes,
             seconds=round(created - began, 1),
-            analyze_seconds=round(time.perf_counter() - created, 1),
+            analyze_seconds=round(analyzed - created, 1),
+            table_rows=table.row_count,
+            finishes=trial.finishes(first_query, trial.last_query()),
         )
     trial.true_sizes()
     _wait_for_maintenance(trial)
@@ -141,55 +151,63 @@ def balance(trial: Trial) -> None:
 
 def joins(trial: Trial) -> None:
     trial.tell_the_truth()
-    _run_joins(trial, "true", _answers(trial))
+    _run_joins(trial, "true", answers(trial))
 
 
 def misled_joins(trial: Trial) -> None:
-    answers = _answers(trial)
-    _run_joins(trial, _mislead(trial), answers)
+    expected = answers(trial)
+    _run_joins(trial, mislead(trial), expected)
 
 
 def unordered_joins(trial: Trial) -> None:
     trial.tell_the_truth()
-    _run_unordered_joins(trial, "true", _answers(trial))
+    _run_unordered_joins(trial, "true", answers(trial))
 
 
 def misled_unordered_joins(trial: Trial) -> None:
-    answers = _answers(trial)
-    _run_unordered_joins(trial, _mislead(trial), answers)
+    expected = answers(trial)
+    _run_unordered_joins(trial, mislead(trial), expected)
 
 
-def _mislead(trial: Trial) -> str:
+def mislead(trial: Trial) -> str:
     """Falsifies the statistics of all freight tables, and returns the name of the lie."""
     trial.lie(LIES[trial.options.lie]({name: trial.true_sizes()[name] for name in TABLES}))
     return trial.options.lie
 
 
-def _run_unordered_joins(trial: Trial, variant: str, answers: dict[str, Expected]) -> None:
+def _run_unordered_joins(trial: Trial, variant: str, expected: dict[str, Expected]) -> None:
     for _, name in itertools.product(range(trial.options.repeats), UNORDERED_JOINS):
-        trial.run(f"unordered {name}", variant, _unordered(name), answers[name], **_BLIND)
+        limit = _LIMITS[f"unordered {name}"]
+        trial.run(f"unordered {name}", variant, _unordered(name), expected[name], limit, **_BLIND)
 
 
-def _run_joins(trial: Trial, variant: str, answers: dict[str, Expected]) -> None:
+def _run_joins(trial: Trial, variant: str, expected: dict[str, Expected]) -> None:
     for _, name in itertools.product(range(trial.options.repeats), JOINS):
-        trial.run(name, variant, _freight(name), answers[name], **_BLIND)
+        limit = _LIMITS[name]
+        trial.run(name, variant, freight(name), expected[name], limit, **_BLIND)
 
 
-def _answers(trial: Trial) -> dict[str, Expected]:
+def answers(trial: Trial) -> dict[str, Expected]:
     return {it: totals.answer(trial, it) or trial.expect(it, _reference(it)) for it in JOINS}
 
 
 def lost_machine(trial: Trial) -> None:
-    """Repeats a shuffled join until one run has lost a worker and another has not."""
-    name, calm, struck = UNORDERED_JOINS[0], [], []
-    ends_at, expected = time.monotonic() + trial.seconds, _answers(trial)[name]
-    trial.tell_the_truth("customers", "shipments", "invoices")
-    while time.monotonic() < ends_at and not (calm and struck):
-        if result := trial.run("lost_machine", "true", _unordered(name), expected, **_BLIND):
-            lost = _lost_workers(trial, result)
-            trial.save(query_id=result.record.query_id, lost_workers=lost)
-            (struck if lost else calm).append(round(result.seconds, 3))
-    trial.save(calm_seconds=calm, seconds_with_a_loss=struck)
+    """Runs a shuffled join calmly, and again so that --loss-at comes at 75% of that time."""
+    name = UNORDERED_JOINS[0]
+    query = _unordered(name), answers(trial)[name], _LIMITS[f"unordered {name}"]
+    calm = trial.run("lost_machine", "calm", *query, **_BLIND)
+    wait = trial.options.loss_at - _SHARE_BEFORE_THE_LOSS * calm.seconds - time.time()
+    if wait < 0:
+        raise TimeoutError(f"--loss-at is {-wait:.0f} s too early")
+    time.sleep(wait)
+    if struck := trial.run("lost_machine", "struck", *query, **_BLIND):
+        lost = _lost_workers(trial, struck)
+        trial.failures += not lost
+        trial.save(
+            lost_workers=lost,
+            calm_seconds=[round(calm.seconds, 3)],
+            seconds_with_a_loss=[round(struck.seconds, 3)] if lost else [],
+        )
 
 
 def _lost_workers(trial: Trial, result: Result) -> list[str]:
@@ -302,11 +320,11 @@ def _unordered(name: str) -> str:
     return (Path(__file__).parent / "unordered" / f"{name}.sql").read_text()
 
 
-def _freight(name: str) -> str:
+def freight(name: str) -> str:
     return (paths.ROOT / "benchmarks" / "freight" / f"{name}.sql").read_text()
 
 
 def _reference(name: str) -> str:
     """A plan that cannot change gives a hot key to one task, so some joins are reworded for it."""
     reworded = Path(__file__).parent / "references" / f"{name}.sql"
-    return reworded.read_text() if reworded.exists() else _freight(name)
+    return reworded.read_text() if reworded.exists() else freight(name)

@@ -7,6 +7,7 @@ import json
 import math
 import os
 import pickle
+import re
 import time
 import urllib.request
 from collections import Counter
@@ -30,12 +31,15 @@ _TOTALS = (
     *("cpu_seconds", "discarded_cpu_seconds", "idle_seconds", "detours"),
 )
 _FAULTS_SAVED = 12
+_USUAL_LIMIT_SECONDS = 60
 #: What is saved of each query's profile.
 _PROFILE = {
     "steps": """SELECT stage, left(step, 50), round(seconds) AS s, round(cpu_seconds), output_rows
         FROM system.query_steps WHERE query_id = {} ORDER BY seconds DESC LIMIT 8""",
     "discards": """SELECT reason, attempts, outputs, round(cpu_seconds)
         FROM system.query_discards WHERE query_id = {}""",
+    "remote_file_bytes": """SELECT sum(file_bytes_received)::int8
+        FROM system.query_workers WHERE query_id = {}""",
     "sent_and_peers": """SELECT median(bytes_sent)::int8, max(bytes_sent), max(peers) AS peers
         FROM system.query_workers WHERE query_id = {}""",
 }
@@ -55,6 +59,12 @@ def _judge_the_history(result: Result) -> str:
         return "rows miscounted"
     logged = {row.plan_version for row in result.adaptations}
     return "right" if logged >= set(range(2, result.record.plan_version + 1)) else "pivot unlogged"
+
+
+def slot_seconds(row) -> dict[str, float]:
+    """The columns of a stage or a worker that say what its slots did."""
+    named = ((name.partition("slot_seconds_")[2], it) for name, it in row._asdict().items())
+    return {use: it or 0 for use, it in named if use}
 
 
 class Trial:
@@ -96,6 +106,49 @@ class Trial:
             print(line, file=file)
         print(line, flush=True)
 
+    def lines(self) -> list[dict]:
+        """All that has been saved, also by earlier runs of this program."""
+        return list(map(json.loads, self.options.out.read_text().splitlines()))
+
+    def last_query(self) -> int:
+        return self.client.records("SELECT coalesce(max(query_id), 0) FROM system.queries")[0][0]
+
+    def finishes(self, first_query: int, last_query: int) -> list[dict]:
+        """The stages of these queries, with times from the start of the first."""
+        among = f"query_id BETWEEN {first_query} AND {last_query}"
+        began = dict(
+            self.client.records(f"SELECT query_id, submitted_at FROM system.queries WHERE {among}")
+        )
+
+        def describe(it) -> dict:
+            offset = (began[it.query_id] - min(began.values())).total_seconds()
+            times = (
+                it.launched_after,
+                it.half_finished_after,
+                it.most_finished_after,
+                it.all_finished_after,
+            )
+            return {
+                "title": it.title,
+                "workers": it.workers,
+                "attempts": it.attempts,
+                **{
+                    name: round(offset + time, 3)
+                    for name, time in zip(("launched", "half", "most", "last"), times, strict=True)
+                },
+                "spent": {
+                    use: round(seconds, 3) for use, seconds in slot_seconds(it).items() if seconds
+                },
+                "why": f"{it.last_worker}, {it.last_cause}: {it.last_detail}"
+                if it.last_cause
+                else "",
+            }
+
+        stages = self.client.records(
+            f"SELECT * FROM system.query_stages WHERE {among} AND workers > 0"
+        )
+        return list(map(describe, stages))
+
     def kept(self, name: str, make: Callable[[], object]):
         """What `make` returned when it was first asked for this name and these tables."""
         key = f"{self.scale} {self.options.seed} {name}"
@@ -114,16 +167,24 @@ class Trial:
 
         return self.kept(sql, find)
 
-    def _limit(self) -> float:
+    def _limit(self, own: float = _USUAL_LIMIT_SECONDS) -> float:
         """A query times out a little before its step does, so that its profile is still saved."""
-        return max(1, min(self.options.limit, self.deadline - time.monotonic() - 3))
+        return max(1, min(own * self.options.patience, self.deadline - time.monotonic() - 3))
 
-    def run(self, name: str, variant: str, sql: str, expected: Expected, **settings):
+    def run(
+        self,
+        name: str,
+        variant: str,
+        sql: str,
+        expected: Expected,
+        limit: float = _USUAL_LIMIT_SECONDS,
+        **settings,
+    ):
         """Saves what became of one query, and returns its result if that kept the promises."""
         spent, began, result, figures = self.coordinator_seconds(), time.time(), None, {}
         try:
             try:
-                result = self.client.run(sql, self._limit(), **settings)
+                result = self.client.run(sql, self._limit(limit), **settings)
             finally:
                 figures["coordinator_seconds"] = round(self.coordinator_seconds() - spent, 2)
             figures |= self._figures(result)
@@ -165,6 +226,11 @@ class Trial:
         for name, sql in _PROFILE.items():
             figures[name] = self.client.records(sql.format(query))
         figures["by_worker"] = self._by_worker(query)
+        figures["finishes"] = self.finishes(query, query)
+        named = set(re.findall(r"(?:FROM|JOIN) (\w+)", result.sql))
+        figures["table_rows"] = sum(
+            it.rows for name, it in self.true_sizes().items() if name in named
+        )
         with contextlib.suppress(OSError, KeyError, TypeError):
             figures |= self._timeline(query)
         return figures
@@ -179,22 +245,18 @@ class Trial:
         }
 
     def _timeline(self, query: int) -> dict:
-        """Its faults, and each stage's title, when it began and ended, and its attempts."""
+        """Its faults."""
         url = f"http://{self.options.console}/api/queries/{query}"
         with urllib.request.urlopen(url, timeout=3) as answer:
             timeline = json.load(answer)["picture"]["timeline"]
-        stages = [
-            (it["title"], round(it["launched"], 2), round(it["ended"] or 0, 2), it["attempts"])
-            for it in timeline["stages"]
-        ]
         first = [
             (round(it["at"], 2), it["worker"], it["what"][:100])
             for it in timeline["faults"][:_FAULTS_SAVED]
         ]
-        return {"faults": timeline["faults_in_all"], "first_faults": first, "stages": stages}
+        return {"faults": timeline["faults_in_all"], "first_faults": first}
 
     def true_sizes(self) -> Sizes:
-        return self.kept("sizes", self._sizes)
+        return self.kept("sizes", self._sizes) if self._sizes() else {}
 
     def _sizes(self) -> Sizes:
         listed = self.client.records("SELECT name, row_count, size_bytes FROM system.tables")

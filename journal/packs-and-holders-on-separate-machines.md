@@ -1,0 +1,13 @@
+# Packs, and work that stays with its holders, on separate machines
+
+## The questions
+
+Loopback makes sending cheap, and the stand-ins of [the rehearsal](rehearsal-at-full-size.md) move no rows. So these need separate machines:
+
+1. Do the five joins keep 80% of the efficiency of 16 machines on 240, and is their tail under a tenth?
+2. Is a shuffle within twice its limit? How much work is repeated, and what does a worker cost that is lost at 75%?
+3. Does loading take at most 1.3 times as long as on 16?
+4. Does the peak hour on the full tables end with no failure, and with a p99 slowdown of 2?
+
+One smaller question comes first, because a mistake on 240 machines costs an hour of all of them. Do the benchmark's scripts work on fresh machines that have none of our packages,
+with mutual TLS, the probe, the generator's totals and a timed loss, and how long does each step take? Four one-core workers and a coordinator answer it.
