@@ -204,10 +204,16 @@ impl Expenses {
             let since = std::mem::replace(&mut own.reported_at, now);
             let (since, all) =
                 (since.max(now.saturating_sub(LONGEST_REPORT)), by_stage.values().sum::<f32>());
-            for id in self.open_stages.iter().filter(|id| own.efforts.contains_key(id)) {
+            for id in &self.open_stages {
+                let Some((effort, stage)) = own.efforts.get_mut(id).zip(self.stages.get_mut(id))
+                else {
+                    continue;
+                };
                 let mut beside = Spent::of(TimeUse::Sending, traffic.cpu);
+                effort.spent += beside;
+                stage.effort.spent += beside;
                 beside[TimeUse::OtherStages] = all - by_stage.get(id).unwrap_or(&0.0);
-                if let Some(stage) = self.stages.get_mut(id).filter(|_| beside.total() > 0.0) {
+                if beside.total() > 0.0 {
                     stage.history.add(since, now, beside);
                 }
             }

@@ -115,8 +115,10 @@ impl Expenses {
             });
             let joined = self.joined.get(id).copied().unwrap_or_default();
             let present = it.left.unwrap_or(self.working).saturating_sub(joined);
-            let mut spent = Spent::of(TimeUse::Sending, it.traffic.cpu);
+            let mut spent = Spent::default();
             it.efforts.values().for_each(|effort| spent += effort.spent);
+            // Each of the stages that ran meanwhile has counted it.
+            spent[TimeUse::Sending] = it.traffic.cpu.as_secs_f32();
             WorkerCosts {
                 name: it.name.clone(),
                 attempts: it.attempts,

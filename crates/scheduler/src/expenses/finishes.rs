@@ -95,7 +95,10 @@ impl Expenses {
         let per_slot = 1.0 / worker.slots.max(1) as f32;
         let of_worker = stage.delays("it", rows as f32 * per_slot, spent.times(per_slot), slots);
         let of_attempt = attempt.into_iter().flat_map(|it| {
-            stage.delays("its last attempt", it.rows as f32, it.spent, stage.commits)
+            // Sending is measured only for the worker, and may be why the attempt lacked a core.
+            let (mut own, all) = (it.spent, spent[TimeUse::Core].max(f32::MIN_POSITIVE));
+            own[TimeUse::Core] *= counted_once(spent)[TimeUse::Core] / all;
+            stage.delays("its last attempt", it.rows as f32, own, stage.commits)
         });
         let late = Delay {
             seconds: LEAST_EXPLAINED * tail,
@@ -124,6 +127,7 @@ impl StageExpenses {
         let working = |spent: &Spent| WORKING.iter().map(|&it| spent[it]).sum::<f32>();
         let share = 1.0 / parts.max(1) as f32;
         let (mean, mean_rows) = (self.effort.spent.times(share), self.effort.rows as f32 * share);
+        let (spent, mean) = (counted_once(spent), counted_once(mean));
         let expected = working(&mean) * rows / mean_rows.max(1.0);
         let time = |seconds: f32| Duration::try_from_secs_f32(seconds).unwrap_or_default();
         let more_work = Delay {
@@ -145,16 +149,23 @@ impl StageExpenses {
                 let [took, usual] = [own, mean[purpose]].map(time);
                 let words = purpose.in_words();
                 let detail = format!("{who} spent {took:.1?} {words}, and the average {usual:.1?}");
-                Delay { seconds: own - mean[purpose], cause: TailCause::Waiting, detail }
+                let is_work = purpose == TimeUse::Sending;
+                let cause = if is_work { TailCause::MoreWork } else { TailCause::Waiting };
+                Delay { seconds: own - mean[purpose], cause, detail }
             });
         [more_work, slower].into_iter().chain(waits)
     }
 }
 
-/// Makes `spent` add up to the `available` slot time.
-pub(super) fn within(mut spent: Spent, available: Duration) -> TimeSpent {
-    // Where sending took the core from an attempt, both have counted that time.
+/// Where sending took the core from an attempt, both have counted that time.
+fn counted_once(mut spent: Spent) -> Spent {
     spent[TimeUse::Core] -= spent[TimeUse::Core].min(spent[TimeUse::Sending]);
+    spent
+}
+
+/// Makes `spent` add up to the `available` slot time.
+pub(super) fn within(spent: Spent, available: Duration) -> TimeSpent {
+    let mut spent = counted_once(spent);
     let (available, total) = (available.as_secs_f32(), spent.total());
     match total > available {
         true => spent = spent.times(available / total),

@@ -181,6 +181,15 @@ fn the_last_worker_is_told_to_be_slow_overworked_waiting_or_mending_a_fault() {
     assert_eq!(last(&|it| finish(it, 19, 1000, 20, 0)), worker(TailCause::SlowerMachine));
     assert_eq!(last(&|it| finish(it, 19, 10_000, 20, 0)), worker(TailCause::MoreWork));
     assert_eq!(last(&|it| finish(it, 19, 1000, 2, 18)), worker(TailCause::Waiting));
+    let serving = |it: &mut Expenses| {
+        let traffic = TrafficUsage { cpu: 18 * SECOND, ..TrafficUsage::default() };
+        let usage =
+            AttemptUsage { spent: Spent::of(TimeUse::Core, 18 * SECOND), ..Default::default() };
+        let attempts = vec![(AttemptId(19), StageId(0), usage)];
+        it.used(2 * SECOND, WorkerId(19), Usage { attempts, traffic, ..Usage::default() });
+        finish(it, 19, 1000, 2, 3);
+    };
+    assert_eq!(last(&serving), worker(TailCause::MoreWork));
     let lost = |it: &mut Expenses| {
         it.dismissed(SECOND, AttemptId(19), DiscardReason::WorkerLeft);
         begin(it, 20, 0, 19, 20);
