@@ -1,19 +1,16 @@
-//! A real, empty file store that also claims to have the copies of an inventory.
+//! A real, empty file store that also claims to have the copies that stand-ins say they have written.
 //!
 //! So it remembers commits and keeps a replica of the catalog as any worker does.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader};
-use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use itertools::Itertools;
+use parking_lot::Mutex;
 use pivotwell_filestore::FileStore;
 use pivotwell_protocol::{
-    Bytes, DiskId, FileCall, FileId, FileReply, FileRequest, Health, InventoryScope, copy_digest,
+    Bytes, FileCall, FileId, FileReply, FileRequest, Health, InventoryScope, copy_digest,
 };
 use pivotwell_transport::flight::FileService;
 
@@ -23,35 +20,47 @@ pub struct Copies {
     digest: u64,
 }
 
-/// Reads what `fill_catalog` has written.
-pub fn read_inventory(path: &Path) -> Result<BTreeMap<DiskId, Copies>> {
-    let mut disks = BTreeMap::<_, Copies>::new();
-    for line in BufReader::new(std::fs::File::open(path)?).lines() {
-        let line = line?;
-        let (disk, id, size) = line.split(' ').collect_tuple().context("a line of three words")?;
-        let (id, size) = (id.parse().ok().context("a file's id")?, Bytes(size.parse()?));
-        let copies = disks.entry(DiskId(disk.parse()?)).or_default();
-        copies.sizes.insert(id, size);
-        copies.digest = copies.digest.wrapping_add(copy_digest(id, size, Health::Good));
+impl Copies {
+    pub fn add(&mut self, id: FileId, size: Bytes) {
+        if self.sizes.insert(id, size).is_none() {
+            self.digest = self.digest.wrapping_add(copy_digest(id, size, Health::Good));
+        }
     }
-    Ok(disks)
+
+    fn remove(&mut self, id: FileId) {
+        if let Some(size) = self.sizes.remove(&id) {
+            self.digest = self.digest.wrapping_sub(copy_digest(id, size, Health::Good));
+        }
+    }
 }
 
 pub struct PretendedDisk {
     pub store: FileStore,
-    pub copies: Arc<Copies>,
+    pub copies: Arc<Mutex<Copies>>,
 }
 
 impl FileService for PretendedDisk {
     fn answer(
         &self,
-        FileCall { request, .. }: FileCall,
+        FileCall { mut request, .. }: FileCall,
     ) -> BoxStream<'static, (FileReply, bytes::Bytes)> {
         let wants_all =
             matches!(request, FileRequest::Inventory { scope: InventoryScope::All, .. });
         let (copies, disk) = (self.copies.clone(), self.store.mount().id);
+        match &mut request {
+            FileRequest::Remove { delete, set_aside, .. } => {
+                delete.drain(..).chain(set_aside.drain(..)).for_each(|id| copies.lock().remove(id));
+            }
+            FileRequest::Keep { file, .. } => {
+                file.stored.iter().for_each(|stored| copies.lock().add(stored.id, file.size));
+                let done = (FileReply::Done, bytes::Bytes::new());
+                return futures::stream::iter([done]).boxed();
+            }
+            _ => {}
+        }
         let replies =
             self.store.answer(FileCall { disk, request }).map(move |(mut reply, bytes)| {
+                let copies = copies.lock();
                 let is_held = |id: &FileId| copies.sizes.contains_key(id);
                 match &mut reply {
                     FileReply::Inventory(inventory) => {

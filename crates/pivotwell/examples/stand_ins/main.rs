@@ -2,17 +2,22 @@
 //!
 //! Each has its own sockets, reports and heartbeats. In place of running a task it waits for as long
 //! as the task's rows would take, and reports plausible counts. No rows move between workers.
-//! `benchmarks/stand_ins.py` uses it to measure a real coordinator of a large cluster.
+//! `benchmarks/rehearsal` uses it to measure a real coordinator of a large cluster.
 //!
-//! For each line on its standard input it prints its totals as JSON. It exits when that ends.
+//! Each line on its standard input sets the pace: the thousandths of its time for which a task waits.
+//! It answers with its totals as JSON, and exits when that input ends.
 
 mod disk;
+mod fleet;
+mod flow;
+mod load;
 mod pretence;
+mod tables;
 mod worker;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use clap::Parser;
@@ -27,7 +32,8 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::runtime::Handle;
 
 use self::disk::PretendedDisk;
-use self::worker::Fleet;
+use self::fleet::Fleet;
+use self::tables::Tables;
 
 const MEMORY_A_SLOT: Bytes = Bytes::mib(4096);
 const UNLIMITED: Bytes = Bytes(1 << 60);
@@ -40,33 +46,32 @@ struct Flags {
     /// Their disks have the ids from 1 to this.
     #[arg(long)]
     workers: u64,
-    /// The copies that they claim to have, as `fill_catalog` lists them.
+    /// Describes the tables that they may be asked to load and to read.
     #[arg(long)]
-    inventory: PathBuf,
+    tables: PathBuf,
     /// For the stand-ins' own folders.
     #[arg(long)]
     dir: PathBuf,
     #[arg(long)]
     slots: u32,
-    #[arg(long)]
-    nanoseconds_a_row: u64,
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Flags { coordinator, workers, inventory, dir, slots, nanoseconds_a_row } = Flags::parse();
+    let Flags { coordinator, workers, tables, dir, slots } = Flags::parse();
     control::set_version(concat!(env!("CARGO_PKG_VERSION"), "+", env!("SOURCES_DIGEST")));
     let (pool, peers) =
         (Arc::new(UnboundedMemoryPool::default()), flight::Client::new(Handle::current()));
     let fleet = Arc::new(Fleet {
-        time_a_row: Duration::from_nanos(nanoseconds_a_row),
+        tables: Arc::new(Tables::read(&tables)?),
+        disks: (0..workers).map(|_| Arc::default()).collect(),
+        queries: Default::default(),
+        pace: 0.into(),
         state: pivotwell_dialect::session_state(),
         results: OutputStore::new(&dir.join("results"), pool, UNLIMITED)?,
         totals: Default::default(),
     });
-    let mut inventory = disk::read_inventory(&inventory)?;
-    for id in (1..=workers).map(DiskId) {
-        let copies = inventory.remove(&id).unwrap_or_default();
+    for (id, copies) in (1..).map(DiskId).zip(fleet.disks.clone()) {
         let (name, budget) = (format!("stand-in-{}", id.0), Disk::new(UNLIMITED));
         let store = FileStore::open(
             &dir.join(&name),
@@ -87,7 +92,7 @@ async fn main() -> Result<()> {
             disk: Mount { id, ..store.mount() },
             zone: None,
         };
-        let files = Arc::new(PretendedDisk { store, copies: Arc::new(copies) });
+        let files = Arc::new(PretendedDisk { store, copies });
         let peers = peers.clone().sharing(fleet.results.clone(), hello.memory_budget);
         let forwarder =
             Forwarder::of_worker(peers.clone(), fleet.results.clone(), hello.memory_budget);
@@ -108,7 +113,8 @@ async fn main() -> Result<()> {
         });
     }
     let mut requests = BufReader::new(tokio::io::stdin()).lines();
-    while requests.next_line().await?.is_some() {
+    while let Some(pace) = requests.next_line().await? {
+        fleet.pace.store(pace.parse()?, Relaxed);
         println!("{}", serde_json::to_string(&fleet.totals)?);
     }
     Ok(())

@@ -1,102 +1,389 @@
 //! What a stand-in says of a task, without reading anything.
 //!
-//! A filtered scan finds one row at once, and each probe row of a join finds one partner.
+//! A scan's filters really run, once for each query, on the thin rows of its table. Everything after
+//! them is [arithmetic](crate::flow).
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, Result};
+use datafusion::arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
+use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::compute::{cast, prep_null_mask_filter};
+use parking_lot::Mutex;
+use pivotwell_executor::program::{Program, Table};
 use pivotwell_protocol::{
-    ALL_BUCKETS, BUCKETS, Blocks, Bytes, Counts, Distinct, ExchangeId, Finished, JoinCounts,
-    Layout, Manifest, Operator, Output, Piece, Rows, Selection, Size, Sketch, Source, Span, Step,
-    Task,
+    ALL_BUCKETS, Blocks, Bytes, ColumnId, Counts, ExchangeId, ExprId, Failure, FileRows, Finished,
+    Join, JoinCounts, Layout, Lookup, Manifest, Operator, Piece, Rows, Scan, Selection, Sink,
+    Source, Span, Step, Task, Value,
 };
 
-const COLUMN_BYTES: u64 = 8;
-const SKETCH_REGISTERS: usize = 1024;
+use crate::flow::{Column, Flow, USUAL_SELECTIVITY, share_below};
+use crate::tables::{FullTable, Tables};
 
-/// The average rows of an output, for each exchange that one query has sealed.
+/// Nanoseconds a row. They make the five joins of the scale benchmark take about as long as on 16 machines.
+const TO_SCAN_A_COLUMN: f64 = 3.0;
+const TO_JOIN: f64 = 8.0;
+const TO_GROUP: f64 = 6.0;
+const TO_SHUFFLE: f64 = 40.0;
+const TO_START: Duration = Duration::from_micros(500);
+/// A filter is judged by at least so many thin rows around a task's.
+const FEWEST_THIN_ROWS: usize = 128;
+/// A filter that no thin row passes is taken to find so many rows in the whole table.
+const ROWS_OF_A_RARE_VALUE: f64 = 20.0;
+/// A task of fewer rows has been narrowed by its filters' bounds, and finds a row on one page.
+const NARROWED_ROWS: f64 = 600_000.0;
+const ROWS_A_PAGE: f64 = 2048.0;
+
+/// One query, for all stand-ins.
+pub struct PretendedQuery {
+    pub program: Program,
+    tables: Arc<Tables>,
+    /// Which thin rows pass each list of filters.
+    passing: Mutex<HashMap<Vec<ExprId>, BooleanBuffer>>,
+    exchanges: Mutex<HashMap<ExchangeId, Written>>,
+}
+
+/// What all tasks have written to an exchange.
 #[derive(Default)]
-pub struct Exchanges(HashMap<ExchangeId, f64>);
+struct Written {
+    all: Flow,
+    /// The rows of each hot key.
+    hot: BTreeMap<u64, f64>,
+}
 
-impl Exchanges {
-    pub fn seal(&mut self, manifest: &Manifest) {
-        let rows: Rows = manifest.outputs.iter().map(|output| output.rows).sum();
-        self.0.insert(manifest.exchange, rows.0 as f64 / manifest.outputs.len().max(1) as f64);
+struct Pretending<'a> {
+    query: &'a PretendedQuery,
+    manifests: &'a HashMap<ExchangeId, Arc<Manifest>>,
+    /// Of a lookup: its parts so far.
+    parts: Vec<Flow>,
+    is_lookup: bool,
+    finished: Finished,
+    nanoseconds: f64,
+}
+
+impl PretendedQuery {
+    pub fn new(program: Program, tables: Arc<Tables>) -> Self {
+        Self { program, tables, passing: Mutex::default(), exchanges: Mutex::default() }
     }
 
-    fn rows_in(&self, blocks: &Blocks) -> f64 {
-        let share = match &blocks.selection {
-            Selection::Buckets(buckets) => buckets.share_of(&ALL_BUCKETS),
-            Selection::Shares { buckets, shares, of } => {
-                buckets.share_of(&ALL_BUCKETS) * shares.len() as f64 / f64::from(*of)
-            }
-            Selection::Keys { .. } => 1.0 / f64::from(BUCKETS),
+    /// The report of `task`, whose `busy` is the time that it would take.
+    pub fn pretend(
+        &self,
+        task: &Task,
+        manifests: &HashMap<ExchangeId, Arc<Manifest>>,
+    ) -> Result<Result<Finished, Failure>> {
+        let (parts, finished, lookup) = (Vec::new(), Finished::default(), task.fragment.lookup());
+        let is_lookup = lookup.is_some();
+        let mut it =
+            Pretending { query: self, manifests, parts, is_lookup, finished, nanoseconds: 0.0 };
+        let flow = match lookup {
+            Some(lookup) => it.look_up(task, lookup),
+            None => it.run(task),
         };
-        let each = self.0.get(&blocks.exchange).copied().unwrap_or(0.0);
-        each * blocks.outputs.len() as f64 * share
+        let flow = match flow.map_err(anyhow::Error::downcast::<Failure>) {
+            Ok(flow) => flow,
+            Err(failure) => return failure.map(Err),
+        };
+        it.write(&flow, &task.fragment.sink);
+        let Pretending { mut finished, nanoseconds, .. } = it;
+        finished.outputs.rotate_right(1);
+        finished.counts.written = finished.outputs[0].size.rows;
+        finished.counts.busy = TO_START + Duration::from_secs_f64(nanoseconds / 1e9);
+        Ok(Ok(finished))
     }
 
-    /// The report of `task`, whose `busy` is the time to wait before sending it.
-    pub fn pretend(&self, task: &Task, time_a_row: Duration) -> Finished {
-        let read = task.slice.pieces.iter().map(|piece| match piece {
-            Piece::Rows(piece) => (piece.rows.end - piece.rows.start) as f64,
-            Piece::Blocks(blocks) => self.rows_in(blocks),
-        });
-        let scanned: f64 = read.sum();
-        let is_lookup = matches!(&task.fragment.source, Source::Scan(it) if !it.filters.is_empty());
-        let mut rows = if is_lookup { scanned.min(1.0) } else { scanned };
-        let (mut handled, whole) = (rows, |rows: f64| Rows(rows.ceil() as u64));
-        let mut counts =
-            Counts { scanned: whole(scanned), source: whole(rows), ..Counts::default() };
-        for step in &task.fragment.steps {
-            match step {
-                Step::Join(join) => {
-                    let side = join.build.side.iter().filter(|_| join.build.broadcast.is_none());
-                    let built = side.filter_map(|blocks| blocks.within(&task.slice.buckets));
-                    handled += built.map(|blocks| self.rows_in(&blocks)).sum::<f64>();
-                    let (join, probed, yielded) = (join.id, whole(rows), whole(rows));
-                    counts.joins.push(JoinCounts {
-                        join,
-                        probed,
-                        yielded,
-                        ..JoinCounts::default()
-                    });
-                }
-                Step::Apply(Operator::PartialAggregate(_) | Operator::FinalAggregate(_)) => {
-                    rows = 1.0
-                }
-                Step::Apply(Operator::Limit { fetch: Some(fetch), .. }) => {
-                    rows = rows.min(*fetch as f64);
-                    handled = rows;
-                }
-                _ => {}
-            }
+    /// The share of the rows in this part of the table that pass the scan's filters.
+    fn selectivity(&self, scan: &Scan, table: &FullTable, way: &Range<f64>) -> f64 {
+        if scan.filters.is_empty() {
+            return 1.0;
         }
-        let sink = &task.fragment.sink;
-        counts.written = whole(rows);
-        counts.busy = time_a_row.mul_f64(handled);
-        let kept = if sink.layout == Layout::Discarded { Rows(0) } else { whole(rows) };
-        let size =
-            Size { rows: kept, bytes: Bytes(kept.0 * COLUMN_BYTES * sink.columns.len() as u64) };
-        let sketches = sink.sketch.iter().map(|&column| {
-            let (nulls, heavy) = Default::default();
-            Sketch { column, nulls, distinct: all_distinct(rows), span: Span::ALL, heavy }
+        let mut known = self.passing.lock();
+        let passing = known.entry(scan.filters.clone()).or_insert_with(|| {
+            let usual = |_| rand::random_bool(USUAL_SELECTIVITY);
+            self.filter(scan, table).unwrap_or_else(|_| (0..FEWEST_THIN_ROWS).map(usual).collect())
         });
-        let output = Output {
-            exchange: sink.exchange,
-            size,
-            sketches: sketches.collect(),
-            ..Output::default()
-        };
-        Finished { counts, outputs: vec![output], inline_result: None }
+        let all = passing.len();
+        let length = (((way.end - way.start) * all as f64) as usize).max(FEWEST_THIN_ROWS).min(all);
+        let middle = (way.start.midpoint(way.end) * all as f64) as usize;
+        let near = passing.slice(middle.saturating_sub(length / 2).min(all - length), length);
+        let share = near.count_set_bits() as f64 / length.max(1) as f64;
+        share.max(ROWS_OF_A_RARE_VALUE / (table.rows as f64).max(1000.0))
+    }
+
+    fn filter(&self, scan: &Scan, table: &FullTable) -> Result<BooleanBuffer> {
+        let sample = table.sample.as_ref().context("no sample")?;
+        let (rows, ids) = (sample.num_rows(), Vec::from_iter(scan.fields.iter().map(|it| it.1)));
+        let schema = self.program.schema(&ids)?;
+        let columns = scan.fields.iter().zip(schema.fields()).map(|(&(at, _), field)| {
+            let nulls = || Ok(new_null_array(field.data_type(), rows));
+            sample.columns().get(at).map_or_else(nulls, |it| cast(it, field.data_type()))
+        });
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let columns = columns.collect::<Result<_, _>>()?;
+        let batch = RecordBatch::try_new_with_options(schema.clone(), columns, &options)?;
+        scan.filters.iter().try_fold(BooleanBuffer::new_set(rows), |passing, &filter| {
+            let values =
+                self.program.scalar(filter, &schema)?.evaluate(&batch)?.into_array(rows)?;
+            let values = values.as_boolean_opt().context("not a condition")?;
+            Ok(match values.nulls() {
+                Some(_) => &passing & prep_null_mask_filter(values).values(),
+                None => &passing & values.values(),
+            })
+        })
+    }
+
+    /// `None` for `VALUES`, a series and the like.
+    fn table_of(&self, scan: &Scan) -> Result<Option<&FullTable>> {
+        match self.program.table(scan.table)? {
+            Table::Parquet { name, .. } => self.tables.get(name).map(Some),
+            _ => Ok(None),
+        }
     }
 }
 
-/// Draws each register as the greatest rank among its share of so many different values.
-fn all_distinct(rows: f64) -> Distinct {
-    let each = rows as f32 / SKETCH_REGISTERS as f32;
-    let rank = |_| (each / -rand::random::<f32>().ln()).log2().ceil() as u8;
-    Distinct::from(Vec::from_iter((0..SKETCH_REGISTERS).map(rank)))
+impl Pretending<'_> {
+    fn look_up(&mut self, task: &Task, lookup: &Lookup) -> Result<Flow> {
+        for (number, part) in lookup.parts.iter().enumerate() {
+            lookup.check_files(number, |part, key| {
+                let least = self.parts[part].column(key).span.least;
+                vec![Span { least, most: least }]
+            })?;
+            let flow = self.run(&part.as_task(task, |_| Default::default()))?;
+            self.parts.push(flow);
+            if lookup.is_outgrown_by(&self.finished.counts) {
+                return Err(Failure::TooLarge.into());
+            }
+        }
+        self.parts.pop().context("a lookup of nothing")
+    }
+
+    fn run(&mut self, task: &Task) -> Result<Flow> {
+        let (mut files, mut blocks) = (Vec::new(), Vec::new());
+        for piece in &task.slice.pieces {
+            match piece {
+                Piece::Rows(piece) => files.push(piece),
+                Piece::Blocks(piece) => blocks.push(piece.clone()),
+            }
+        }
+        let (mut flow, way) = match &task.fragment.source {
+            Source::Scan(scan) => self.scan(scan, &files)?,
+            _ => (self.read(&blocks), 0.0),
+        };
+        self.finished.counts.source += whole(flow.rows);
+        let groups = blocks.iter().map(|it| share_of(&it.selection)).fold(0.0, f64::max);
+        for step in &task.fragment.steps {
+            match step {
+                Step::Join(join) => self.join(task, join, &mut flow, way)?,
+                Step::Apply(operator) => self.apply(task, operator, &mut flow, groups),
+            }
+        }
+        Ok(flow)
+    }
+
+    /// Also returns the share of its table that it has read.
+    fn scan(&mut self, scan: &Scan, pieces: &[&FileRows]) -> Result<(Flow, f64)> {
+        let mut scanned = pieces.iter().map(|it| it.rows.end - it.rows.start).sum::<u64>() as f64;
+        let (Some(table), Some(first)) = (self.query.table_of(scan)?, pieces.first()) else {
+            self.finished.counts.scanned += Rows(scanned as u64);
+            self.nanoseconds += scanned * TO_SCAN_A_COLUMN;
+            return Ok((Flow { rows: scanned, ..Flow::default() }, 0.0));
+        };
+        let passing = pieces.iter().map(|it| {
+            let share = self.query.selectivity(scan, table, &table.way(&it.positions()));
+            share * (it.rows.end - it.rows.start) as f64
+        });
+        let mut flow = columns_of(scan, table, &table.way(&first.positions()));
+        flow.rows = passing.sum();
+        let share = scanned / table.rows as f64;
+        if self.is_lookup {
+            let sides = scan.runtime_filters.iter().map(|filter| {
+                let column = flow.column(filter.column);
+                self.whole_side(&filter.side).rows * column.table_rows / column.distinct
+            });
+            flow.rows = sides.fold(flow.rows, f64::min);
+        } else {
+            self.apply_runtime_filters(scan, &mut flow);
+        }
+        if self.is_lookup && scanned < NARROWED_ROWS {
+            flow.rows = flow.rows.max(1.0);
+            scanned = scanned.min(flow.rows + ROWS_A_PAGE);
+        }
+        self.finished.counts.scanned += Rows(scanned as u64);
+        self.nanoseconds += scanned * scan.fields.len() as f64 * TO_SCAN_A_COLUMN;
+        Ok((flow, share))
+    }
+
+    fn apply_runtime_filters(&self, scan: &Scan, flow: &mut Flow) {
+        for filter in &scan.runtime_filters {
+            flow.keep_keys_of(filter.column, &self.whole_side(&filter.side), filter.key);
+        }
+    }
+
+    /// The task has read this `share` of its own table.
+    fn join(&mut self, task: &Task, join: &Join, flow: &mut Flow, share: f64) -> Result<()> {
+        let (mut build, mut fetched) = (self.whole_side(&join.build.side), 0.0);
+        let mut own_build = build.rows;
+        if let Some(in_place) = &join.build.in_place {
+            let files = task.build_files.iter().find(|it| it.join == join.id);
+            if files.is_none_or(|it| it.keys.is_empty()) && flow.rows >= 1.0 {
+                return Err(Failure::Scattered { join: join.id }.into());
+            }
+            let (scan, all) = (&in_place.scan, 0.0..1.0);
+            let table = self.query.table_of(scan)?.context("a join in place with no table")?;
+            build = columns_of(scan, table, &all);
+            build.rows = table.rows as f64 * self.query.selectivity(scan, table, &all);
+            self.apply_runtime_filters(scan, &mut build);
+            in_place.operators.iter().for_each(|it| self.apply(task, it, &mut build, 0.0));
+            let named = files.iter().flat_map(|it| &it.pieces).map(|it| &it.1.rows);
+            let named = named.map(|rows| rows.end - rows.start).sum::<u64>() as f64;
+            fetched = (table.rows as f64 * share).min(named).min(flow.rows * ROWS_A_PAGE);
+            own_build = build.rows * share;
+            self.nanoseconds += fetched * scan.fields.len() as f64 * TO_SCAN_A_COLUMN;
+            self.nanoseconds += own_build.min(fetched) * TO_JOIN;
+        } else if join.build.broadcast.is_none() && !self.is_lookup {
+            let own = join.build.side.iter().filter_map(|it| it.within(&task.slice.buckets));
+            own_build = self.read(&Vec::from_iter(own)).rows;
+            self.nanoseconds += own_build * TO_JOIN;
+        }
+        let probed = whole(flow.rows);
+        let marked = flow.join(join, &build, own_build);
+        let (yielded, fetched) = (whole(flow.rows), whole(fetched));
+        self.nanoseconds += probed.max(yielded).0 as f64 * TO_JOIN;
+        let counts = JoinCounts { join: join.id, probed, yielded, fetched, ..Default::default() };
+        self.finished.counts.joins.push(counts);
+        if let Some(marks) = &join.marks {
+            self.write(&Flow { rows: marked, ..build }, &marks.sink());
+        }
+        Ok(())
+    }
+
+    /// Of an exchange that is hashed by a grouping's keys, the task reads this share of the `groups`.
+    fn apply(&mut self, task: &Task, operator: &Operator, flow: &mut Flow, groups: f64) {
+        match operator {
+            Operator::Filter(_) => flow.rows *= USUAL_SELECTIVITY,
+            Operator::Project(columns) => {
+                let column = |value| match value {
+                    Value::Column(from) => flow.column(from),
+                    _ => Column::default(),
+                };
+                flow.columns = columns.iter().map(|&(id, value)| (id, column(value))).collect();
+            }
+            Operator::PartialAggregate(aggregate) | Operator::FinalAggregate(aggregate) => {
+                self.nanoseconds += flow.rows * TO_GROUP;
+                let is_final = matches!(operator, Operator::FinalAggregate(_)) && groups > 0.0;
+                flow.group(aggregate, if is_final { groups } else { 1.0 });
+            }
+            Operator::Sort { fetch: Some(most), .. }
+            | Operator::Limit { fetch: Some(most), .. } => {
+                flow.rows = flow.rows.min(*most as f64);
+            }
+            Operator::HotKeyFilter(filter) => flow.rows *= filter.selectivity,
+            Operator::Divert(diversion) => {
+                let share = if task.own_keys.is_empty() { 1.0 } else { 0.001 };
+                self.write(&Flow { rows: flow.rows * share, ..flow.clone() }, &diversion.sink);
+                flow.rows *= 1.0 - share;
+            }
+            _ => self.nanoseconds += flow.rows * TO_GROUP,
+        }
+    }
+
+    /// All rows of the exchanges that `side` names.
+    fn whole_side(&self, side: &[Blocks]) -> Flow {
+        let (exchanges, mut flow) = (self.query.exchanges.lock(), Flow::default());
+        for same in side.chunk_by(|a, b| a.exchange == b.exchange) {
+            let written = match self.is_lookup {
+                true => self.parts.get(same[0].exchange.index()),
+                false => exchanges.get(&same[0].exchange).map(|it| &it.all),
+            };
+            let Some(written) = written else { continue };
+            flow.rows += written.rows;
+            flow.columns.extend(written.columns.clone());
+        }
+        flow
+    }
+
+    fn read(&mut self, blocks: &[Blocks]) -> Flow {
+        let mut flow = Flow { rows: 0.0, ..self.whole_side(blocks) };
+        for Blocks { exchange, outputs, selection } in blocks {
+            let listed = self.manifests.get(exchange).and_then(|it| it.locate(outputs));
+            let rows = listed.unwrap_or_default().iter().map(|it| it.rows).sum::<Rows>().0 as f64;
+            let exchanges = self.query.exchanges.lock();
+            let Some(Written { all, hot }) = exchanges.get(exchange) else { continue };
+            let (mut spread, mut own) = (1.0, 0.0);
+            for (&hash, hot_rows) in hot {
+                spread -= hot_rows / all.rows;
+                own += if selection.buckets().has_hash(hash) { hot_rows / all.rows } else { 0.0 };
+            }
+            let in_buckets = selection.buckets().share_of(&ALL_BUCKETS);
+            flow.rows += rows * (spread.max(0.0) + own / in_buckets) * share_of(selection);
+        }
+        flow.columns.values_mut().for_each(|it| it.is_ordered = false);
+        let width: f64 = flow.columns.values().map(|it| it.width).sum();
+        self.finished.counts.shuffled += Bytes((flow.rows * width) as u64);
+        self.nanoseconds += flow.rows * TO_SHUFFLE;
+        flow
+    }
+
+    fn write(&mut self, flow: &Flow, sink: &Sink) {
+        let output = flow.output(sink, whole(flow.rows));
+        let mut exchanges = self.query.exchanges.lock();
+        let Written { all, hot } = exchanges.entry(sink.exchange).or_default();
+        all.rows += output.size.rows.0 as f64;
+        for &id in &sink.columns {
+            let Column { span, .. } = flow.column(id);
+            let known = all.columns.entry(id).or_insert_with(|| flow.column(id));
+            known.span = known.span.and(span);
+        }
+        output.hot_keys.iter().for_each(|it| *hot.entry(it.0).or_default() += it.1.0 as f64);
+        if sink.layout == Layout::Hashed(Vec::new()) {
+            hot.insert(0, all.rows.max(f64::MIN_POSITIVE));
+            all.rows = all.rows.max(f64::MIN_POSITIVE);
+        }
+        self.nanoseconds += flow.rows * TO_SHUFFLE;
+        self.finished.outputs.push(output);
+    }
+}
+
+/// The scan's columns in this part of its table, with no rows yet.
+fn columns_of(scan: &Scan, table: &FullTable, way: &Range<f64>) -> Flow {
+    let column = |&(at, id): &(usize, ColumnId)| {
+        let (table_rows, Some(full)) = (table.rows as f64, table.columns.get(at)) else {
+            let rows = table.rows as f64;
+            return (id, Column { distinct: rows, table_rows: rows, ..Column::default() });
+        };
+        let column = Column {
+            distinct: full.distinct,
+            table_rows,
+            null_share: full.null_share,
+            width: full.width,
+            span: full.span(way),
+            is_ordered: full.is_ordered(),
+            hot: full.hot_in(way).map(|it| (it.hash, it.share)).collect(),
+        };
+        (id, column)
+    };
+    Flow { rows: 0.0, columns: scan.fields.iter().map(column).collect() }
+}
+
+/// Of all rows, were no key hot.
+fn share_of(selection: &Selection) -> f64 {
+    match selection {
+        Selection::Buckets(buckets) => buckets.share_of(&ALL_BUCKETS),
+        Selection::Shares { buckets, shares, of } => {
+            buckets.share_of(&ALL_BUCKETS) * shares.len() as f64 / f64::from(*of)
+        }
+        Selection::Keys { from, to } => {
+            to.as_ref().map_or(1.0, share_below) - from.as_ref().map_or(0.0, share_below)
+        }
+    }
+}
+
+/// Rounds at random, so that many tasks' fractions add up.
+fn whole(rows: f64) -> Rows {
+    Rows((rows + rand::random::<f64>()) as u64)
 }
 
 /// What a task has counted once it has done this `share` of its work.
@@ -105,6 +392,7 @@ pub fn part_of(all: &Counts, share: f64) -> Counts {
     let joins = all.joins.iter().map(|join| JoinCounts {
         probed: part(join.probed),
         yielded: part(join.yielded),
+        fetched: part(join.fetched),
         ..*join
     });
     let [scanned, source, written] = [all.scanned, all.source, all.written].map(part);

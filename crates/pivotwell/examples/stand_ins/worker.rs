@@ -2,48 +2,27 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use datafusion::arrow::array::RecordBatch;
-use datafusion::common::ScalarValue;
-use datafusion::execution::SessionState;
 use futures::StreamExt;
-use pivotwell_exchange::OutputStore;
-use pivotwell_executor::program::Program;
 use pivotwell_protocol::{
-    AttemptId, AttemptUsage, Failure, Finished, Heartbeat, Hello, Layout, Order, Pace, Piece,
-    QueryId, Report, StageId, StepPositions, Task, Usage,
+    AttemptId, AttemptUsage, ExchangeId, Failure, Finished, Heartbeat, Hello, Layout, Manifest,
+    Order, Pace, Piece, QueryId, Report, StageId, StepPositions, StepUsage, Task, Usage,
 };
 use pivotwell_transport::control::{self, Allegiance};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use crate::pretence::{Exchanges, part_of};
+use crate::fleet::Fleet;
+use crate::pretence::{PretendedQuery, part_of};
 
 /// A shorter task is answered at once, since a real worker would give it the next turn.
 const SHORT_TASK: Duration = Duration::from_millis(1);
-
-/// What all stand-ins share.
-pub struct Fleet {
-    pub time_a_row: Duration,
-    pub state: SessionState,
-    pub results: OutputStore,
-    pub totals: Totals,
-}
-
-/// Of the tasks that have finished.
-#[derive(Default, serde::Serialize)]
-pub struct Totals {
-    tasks: AtomicU64,
-    busy_microseconds: AtomicU64,
-    rows_scanned: AtomicU64,
-    /// Of files that their worker holds.
-    rows_local: AtomicU64,
-}
+/// As on a real worker.
+const TIME_BETWEEN_USAGES: Duration = Duration::from_millis(200);
 
 type AttemptKey = (QueryId, AttemptId);
 
@@ -51,10 +30,18 @@ struct PretendedAttempt {
     stage: StageId,
     steps: usize,
     finished: Finished,
+    /// How long it waits.
+    takes: Duration,
+    due: Duration,
     rows_scanned: u64,
     rows_local: u64,
     /// `None` while it waits for a slot.
     began: Option<Instant>,
+}
+
+struct OpenQuery {
+    pretended: Arc<PretendedQuery>,
+    manifests: HashMap<ExchangeId, Arc<Manifest>>,
 }
 
 struct StandIn {
@@ -62,7 +49,8 @@ struct StandIn {
     hello: Hello,
     pace: Pace,
     reports: UnboundedSender<Report>,
-    queries: HashMap<QueryId, (bytes::Bytes, Exchanges)>,
+    queries: HashMap<QueryId, OpenQuery>,
+    usage_told: Instant,
     attempts: BTreeMap<AttemptKey, PretendedAttempt>,
 }
 
@@ -81,7 +69,8 @@ pub async fn serve(
         })
         .await?;
     let (pace, queries, attempts) = Default::default();
-    let mut worker = StandIn { fleet, hello, pace, reports, queries, attempts };
+    let mut worker =
+        StandIn { fleet, hello, pace, reports, queries, usage_told: Instant::now(), attempts };
     let mut next_beat = Instant::now();
     loop {
         let ends = worker.attempts.values().filter_map(PretendedAttempt::end);
@@ -100,12 +89,14 @@ pub async fn serve(
 
 impl PretendedAttempt {
     fn end(&self) -> Option<Instant> {
-        Some(self.began? + self.finished.counts.busy)
+        Some(self.began? + self.takes)
     }
 
     /// As large as a real one. Only the last report of an attempt has its time.
     fn usage(&self, id: AttemptId, busy: Duration) -> (AttemptId, StageId, AttemptUsage) {
-        let steps = vec![Default::default(); self.steps];
+        let each = busy / self.steps as u32;
+        let mut steps = vec![StepUsage { time: each, cpu: each, ..Default::default() }; self.steps];
+        steps[self.steps - 2].output = self.finished.outputs[0].size;
         (id, self.stage, AttemptUsage { steps, busy, ..AttemptUsage::default() })
     }
 }
@@ -114,10 +105,14 @@ impl StandIn {
     fn obey(&mut self, order: Order) -> Result<()> {
         match order {
             Order::Open { term, program, .. } => {
-                self.queries.insert(term.query, (program, Exchanges::default()));
+                let (pretended, manifests) =
+                    (self.fleet.open(term.query, &program)?, HashMap::new());
+                self.queries.insert(term.query, OpenQuery { pretended, manifests });
             }
             Order::Seal { query, manifest, .. } => {
-                self.queries.entry(query).and_modify(|query| query.1.seal(&manifest));
+                if let Some(query) = self.queries.get_mut(&query) {
+                    query.manifests.insert(manifest.exchange, manifest);
+                }
             }
             Order::Run(task) => self.take(&task)?,
             Order::Cancel { query, attempt } => self.cancel(|key| key == (query, attempt)),
@@ -132,10 +127,22 @@ impl StandIn {
     }
 
     fn take(&mut self, task: &Task) -> Result<()> {
-        let (program, exchanges) = self.queries.get(&task.query).context("a task of no query")?;
-        let mut finished = exchanges.pretend(task, self.fleet.time_a_row);
+        let OpenQuery { pretended, manifests } =
+            self.queries.get(&task.query).context("a task of no query")?;
+        let mut finished = match pretended.pretend(task, manifests)? {
+            Ok(finished) => finished,
+            Err(failure) => {
+                self.fail((task.query, task.attempt), failure);
+                return Ok(());
+            }
+        };
         if task.fragment.sink.layout == Layout::Result && finished.counts.written.0 > 0 {
-            self.fleet.make_up_result(task, program, &mut finished)?;
+            self.fleet.make_up_result(
+                task,
+                self.hello.disk.id,
+                &pretended.program,
+                &mut finished,
+            )?;
         }
         let (mut rows_scanned, mut rows_local) = (0, 0);
         for piece in &task.slice.pieces {
@@ -145,12 +152,14 @@ impl StandIn {
             rows_scanned += rows;
             rows_local += rows * u64::from(holders.any(|it| it.disk == self.hello.disk.id));
         }
-        let is_short = finished.counts.busy < SHORT_TASK;
+        let takes = finished.counts.busy.mul_f64(self.fleet.pace());
         let attempt = PretendedAttempt {
             stage: task.stage,
             steps: StepPositions::of(&task.fragment).start + 1,
-            began: is_short.then(|| Instant::now() - SHORT_TASK),
+            began: (takes < SHORT_TASK).then(|| Instant::now() - SHORT_TASK),
             finished,
+            takes,
+            due: task.due,
             rows_scanned,
             rows_local,
         };
@@ -159,10 +168,13 @@ impl StandIn {
     }
 
     fn cancel(&mut self, is_meant: impl Fn(AttemptKey) -> bool) {
-        for ((query, attempt), _) in self.attempts.extract_if(.., |&key, _| is_meant(key)) {
-            let (outcome, usage) = (Err(Failure::Cancelled), Box::default());
-            let _ = self.reports.send(Report::Ended { query, attempt, outcome, usage });
-        }
+        let meant = Vec::from_iter(self.attempts.extract_if(.., |&key, _| is_meant(key)));
+        meant.into_iter().for_each(|(key, _)| self.fail(key, Failure::Cancelled));
+    }
+
+    fn fail(&self, (query, attempt): AttemptKey, failure: Failure) {
+        let (outcome, usage) = (Err(failure), Box::default());
+        let _ = self.reports.send(Report::Ended { query, attempt, outcome, usage });
     }
 
     fn end_and_begin_attempts(&mut self) {
@@ -184,40 +196,35 @@ impl StandIn {
             });
         }
         let running = self.attempts.values().filter(|it| it.began.is_some()).count();
-        let waiting = self.attempts.values_mut().filter(|it| it.began.is_none());
+        let mut waiting =
+            Vec::from_iter(self.attempts.values_mut().filter(|it| it.began.is_none()));
+        waiting.sort_by_key(|it| it.due);
         waiting
+            .into_iter()
             .take((self.hello.slots as usize).saturating_sub(running))
             .for_each(|it| it.began = Some(now));
     }
 
-    fn beat(&self) {
+    fn beat(&mut self) {
+        let tells_usage = self.usage_told.elapsed() >= TIME_BETWEEN_USAGES;
+        if tells_usage {
+            self.usage_told = Instant::now();
+        }
         let (mut running, mut usage) = (Vec::new(), BTreeMap::<_, Usage>::new());
         for (&(query, id), attempt) in &self.attempts {
             let Some(began) = attempt.began else { continue };
             let all = &attempt.finished.counts;
-            running.push((query, id, part_of(all, began.elapsed().div_duration_f64(all.busy))));
-            usage.entry(query).or_default().attempts.push(attempt.usage(id, Duration::ZERO));
+            running.push((
+                query,
+                id,
+                part_of(all, began.elapsed().div_duration_f64(attempt.takes)),
+            ));
+            if tells_usage {
+                usage.entry(query).or_default().attempts.push(attempt.usage(id, Duration::ZERO));
+            }
         }
         let heartbeat =
             Heartbeat { running, usage: usage.into_iter().collect(), ..Heartbeat::default() };
         let _ = self.reports.send(Report::Heartbeat(heartbeat));
-    }
-}
-
-impl Fleet {
-    /// The coordinator really fetches and decodes a result, so this is a real row, of zeros.
-    fn make_up_result(&self, task: &Task, program: &[u8], finished: &mut Finished) -> Result<()> {
-        let sink = &task.fragment.sink;
-        let schema = Program::decode(program, &self.state)?.schema(&sink.columns)?;
-        let zeros =
-            schema.fields().iter().map(|it| ScalarValue::new_default(it.data_type())?.to_array());
-        let row = RecordBatch::try_new(schema.clone(), zeros.collect::<Result<_, _>>()?)?;
-        let mut writer = self.results.writer(task.query, task.attempt, sink, &schema, 1)?;
-        writer.push(&row)?;
-        finished.outputs = vec![writer.finish()?];
-        finished.inline_result =
-            self.results.inline_result(task.query, task.attempt, &finished.outputs[0]);
-        self.results.discard_attempt(task.query, task.attempt);
-        Ok(())
     }
 }

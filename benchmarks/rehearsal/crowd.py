@@ -1,0 +1,100 @@
+"""What the coordinator allows when many queries run at once."""
+
+import contextlib
+import itertools
+import statistics
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+
+from benchmarks.load import summary
+from benchmarks.load.mix import Mix
+from benchmarks.load.traffic import Traffic
+from benchmarks.rehearsal.clusters import Stage
+from benchmarks.rehearsal.queries import LONGEST_CANCEL_SECONDS
+from benchmarks.rehearsal.watch import watching
+from benchmarks.scale.peak_hour import LEFT_OUT
+from benchmarks.scale.steps import JOINS
+from harness import datasets
+
+_LEAST_QUERIES_A_SECOND = 30
+_MOST_MEMORY = 4 << 30
+_USERS = 600
+_CLIENTS = 32
+_DRAWN = 1000
+_CANCELS = 10
+
+
+def peak_hour(stage: Stage, seconds: float) -> Iterator[str]:
+    """Sends the mix from clients that never pause, to workers that take no time. Yields walls."""
+    assert stage.set_pace
+    stage.set_pace(0)
+    queries = Mix({name: it.rows for name, it in stage.sizes().items()}, 1, _USERS, LEFT_OUT).draw(
+        _DRAWN
+    )
+    with Traffic(stage.sql.connect) as traffic:
+        traffic.connect_all({it.user for it in queries})
+        with watching(stage) as watched:
+            outcomes = traffic.for_a_time(itertools.cycle(queries), _CLIENTS, seconds)
+    rate = sum(it.ended <= seconds for it in outcomes) / seconds
+    print(f"the peak hour on {stage.shape}: {rate:.1f} queries a second; {watched}")
+    for name in sorted({it.query.template for it in outcomes}):
+        times = [it.seconds for it in outcomes if it.query.template == name]
+        print(f"  {len(times)} of {name}: typically {statistics.median(times):.2f} s")
+    yield from {f"{it.query.template} failed: {it.error}" for it in outcomes if it.error}
+    if rate < _LEAST_QUERIES_A_SECOND:
+        yield f"the peak hour's mix runs at {rate:.1f} queries a second"
+
+
+def long_queries(stage: Stage, count: int, seconds: float) -> Iterator[str]:
+    """Keeps so many long joins running at their true pace, beside lookups, and cancels some."""
+    assert stage.set_pace
+    stage.set_pace(1)
+    freight = datasets.queries("freight")
+    mix = Mix({name: it.rows for name, it in stage.sizes().items()}, 1)
+    stopping, lookups, cancels, errors = False, list[float](), list[float](), set[str]()
+
+    def keep_running(connection: psycopg.Connection, name: str) -> None:
+        while not stopping:
+            try:
+                connection.execute(freight[name].encode())
+            except psycopg.errors.QueryCanceled:
+                return
+            except psycopg.Error as error:
+                errors.add(f"{name} failed: {error}")
+                return
+
+    with contextlib.ExitStack() as stack:
+        pool = stack.enter_context(ThreadPoolExecutor(count))
+        *long, short = (
+            stack.enter_context(stage.sql.connect(user=f"analyst_{it}")) for it in range(count + 1)
+        )
+        with watching(stage) as watched:
+            running = [pool.submit(keep_running, *it) for it in zip(long, itertools.cycle(JOINS))]
+            until = time.monotonic() + seconds
+            while (began := time.monotonic()) < until:
+                short.execute(mix.instance("track_a_parcel").sql.encode())
+                lookups.append(time.monotonic() - began)
+                time.sleep(0.02)
+            stopping = True
+            for connection, query in zip(long[:_CANCELS], running, strict=False):
+                began = time.monotonic()
+                connection.cancel_safe()
+                query.result()
+                cancels.append(time.monotonic() - began)
+        for connection in long[_CANCELS:]:
+            connection.cancel_safe()
+    typical, slowest = (1000 * summary.percentile(lookups, it) for it in (50, 99))
+    print(f"{count} long queries on {stage.shape}: {watched}")
+    print(
+        f"  lookups: {typical:.0f} ms, slowest 1% {slowest:.0f}; cancels up to {max(cancels):.2f} s"
+    )
+    yield from errors
+    if watched.memory > _MOST_MEMORY:
+        yield f"{count} long queries take {watched.memory >> 20} MiB"
+    if watched.steps_over_20_ms:
+        yield f"{count} long queries stall others for up to {1000 * watched.longest_step:g} ms"
+    if max(cancels) > LONGEST_CANCEL_SECONDS:
+        yield f"a cancel among {count} long queries takes {max(cancels):.1f} s"
