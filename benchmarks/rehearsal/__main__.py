@@ -40,13 +40,20 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def chosen(suite: str, options: argparse.Namespace) -> dict[str, str]:
+    return {
+        name: it for name, it in datasets.queries(suite).items() if options.queries.search(name)
+    }
+
+
 @contextlib.contextmanager
 def loaded(suite: str, shape: Shape, is_real: bool, options: argparse.Namespace) -> Iterator[Stage]:
     began = time.monotonic()
+    sql = "" if "crowd" in options.parts else " ".join(chosen(suite, options).values())
     with (
         clusters.of_real_workers(suite, shape, options.real_scale)
         if is_real
-        else clusters.of_stand_ins(suite, shape, options.bytes_a_slot)
+        else clusters.of_stand_ins(suite, shape, options.bytes_a_slot, sql)
     ) as stage:
         with contextlib.closing(Client(stage.sql)) as client:
             ((files, size),) = client.records(
@@ -64,9 +71,7 @@ def loaded(suite: str, shape: Shape, is_real: bool, options: argparse.Namespace)
 
 
 def walls_of(suite: str, is_real: bool, options: argparse.Namespace) -> Iterator[str]:
-    queries = {
-        name: it for name, it in datasets.queries(suite).items() if options.queries.search(name)
-    }
+    queries = chosen(suite, options)
     small: dict[str, Rehearsed] = {}
     for shape in options.shapes:
         with loaded(suite, shape, is_real, options) as stage:

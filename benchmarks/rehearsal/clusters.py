@@ -123,8 +123,10 @@ def _source(suite: str, name: str, table: tables.Description) -> str:
 
 
 @contextlib.contextmanager
-def of_stand_ins(suite: str, shape: Shape, bytes_a_slot: float) -> Iterator[Stage]:
+def of_stand_ins(suite: str, shape: Shape, bytes_a_slot: float, sql: str = "") -> Iterator[Stage]:
+    """If `sql` is given, it loads only the tables that this names."""
     described = tables.full_size(suite, shape.all_slots, bytes_a_slot)
+    described = {name: it for name, it in described.items() if name in sql.lower() or not sql}
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="pivotwell-")))
         (folder / "tables.json").write_text(json.dumps(described))
