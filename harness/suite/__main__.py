@@ -54,6 +54,9 @@ class WholeRun:
     def __init__(self, steps: Steps, arguments: list[str], runs_tests: bool) -> None:
         self._steps, self._arguments, self._runs_tests = steps, arguments, runs_tests
         self._program = TARGET / "release" / "pivotwell"
+        self._unlinked = {
+            it.name: it for it in (self._program, self._program.parent / "examples" / "stand_ins")
+        }
         self._has_program = False
         self._has_console = True
         self._linked_or_failed = threading.Event()
@@ -96,19 +99,20 @@ class WholeRun:
             run("Rust tests", test, sources, target | settings, _is_news)
 
     def _hear_cargo(self, line: str) -> bool:
-        """Takes the program out of the cache, where another checkout may soon replace it."""
+        """Takes the programs out of the cache, where another checkout may soon replace them."""
         if not line.startswith('{"reason":'):
             return True
         message = json.loads(line)
         if message["reason"] == "build-script-executed":
             script = Path(message["out_dir"], "bundle", "console.js")
             self._has_console &= not script.exists() or script.stat().st_size > 0
-        elif Path(message.get("executable") or "").name == self._program.name:
-            self._program.parent.mkdir(parents=True, exist_ok=True)
-            partial = self._program.with_suffix(".partial")
-            Path(shutil.copy(message["executable"], partial)).replace(self._program)
-            self._has_program = True
-            self._linked_or_failed.set()
+        elif program := self._unlinked.pop(Path(message.get("executable") or "").name, None):
+            program.parent.mkdir(parents=True, exist_ok=True)
+            partial = program.with_suffix(".partial")
+            Path(shutil.copy(message["executable"], partial)).replace(program)
+            self._has_program |= program == self._program
+            if not self._unlinked:
+                self._linked_or_failed.set()
         return False
 
     def _clippy(self, sources: Path) -> None:
