@@ -21,6 +21,7 @@ def show(connection: psycopg.Connection, name: str) -> str:
         ("pivotwell.broadcast_limit", "auto", "1", "1"),
         ("pivotwell.join_strategy", "auto", "SHUFFLE", "shuffle"),
         ("pivotwell.join_order", "auto", '"written"', "written"),
+        ("pivotwell.shuffle_route", "auto", "GRID", "grid"),
         ("pivotwell.pivot_chaos", "0", "42", "42"),
         ("statement_timeout", "0", "90000", "90s"),
         ("statement_timeout", "0", "'2 min'", "2min"),

@@ -3,6 +3,7 @@
 //! Every output is found, and its rows checked against the manifest's, before any row is yielded.
 //! From then on the cursor holds the outputs, so a discard cannot cut it short.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::Range;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
-use pivotwell_protocol::{AttemptId, ExchangeId, Failure, Selection};
+use pivotwell_protocol::{AttemptId, ExchangeId, Failure, Selection, Size};
 use pivotwell_runtime::hash::hash_rows;
 
 use super::disk::DiskRun;
@@ -26,7 +27,9 @@ pub(super) struct Cursor {
     holder: String,
     /// The wanted columns, as they were written.
     schema: SchemaRef,
+    /// Each member of a pack is listed by itself, and the pack counts as one.
     outputs: VecDeque<Wanted>,
+    outputs_left: usize,
     /// These four say where the walk is in the first of `outputs`.
     runs: Option<Arc<RunList>>,
     next_run: usize,
@@ -41,6 +44,8 @@ struct Wanted {
     output: Arc<StoredOutput>,
     selection: Selection,
     columns: Arc<[usize]>,
+    /// It ends one of the outputs that were asked for.
+    is_last: bool,
 }
 
 impl Cursor {
@@ -55,28 +60,49 @@ impl Cursor {
                     holder: holder.clone(),
                     reason,
                 };
-                let (output, rows) = store
+                let (output, Size { rows, .. }) = store
                     .get((request.query, attempt, exchange))
                     .ok_or_else(|| unreadable(format!("it has no output of {attempt}")))?;
                 if rows != expected {
                     let reason = format!("it has {rows} rows of {attempt} and not {expected}");
                     return Err(unreadable(reason));
                 }
-                let columns = match &request.columns {
-                    Some(names) => names.iter().map(|name| output.schema.index_of(name)).collect(),
-                    None => Ok((0..output.schema.fields().len()).collect()),
+                let written =
+                    || output.schema.fields().iter().map(|it| it.name().clone()).collect();
+                let names =
+                    request.columns.as_ref().map_or_else(|| Cow::Owned(written()), Cow::Borrowed);
+                let find = |it: &StoredOutput| -> Result<Arc<[usize]>, Failure> {
+                    // A result may have two columns of one name.
+                    match request.columns.is_none() && std::ptr::eq(it, &*output) {
+                        true => Ok((0..names.len()).collect()),
+                        false => names
+                            .iter()
+                            .map(|name| it.schema.index_of(name).map_err(broken))
+                            .collect(),
+                    }
                 };
-                let (selection, columns) = (part.selection.clone(), columns.map_err(broken)?);
-                outputs.push_back(Wanted { exchange, attempt, output, selection, columns });
+                for member in output.clone().with_members() {
+                    let (selection, columns) = (part.selection.clone(), find(&member)?);
+                    let is_last = Arc::ptr_eq(&member, &output);
+                    outputs.push_back(Wanted {
+                        exchange,
+                        attempt,
+                        output: member,
+                        selection,
+                        columns,
+                        is_last,
+                    });
+                }
             }
         }
-        let schema = match outputs.front() {
+        let schema = match outputs.iter().find(|it| it.is_last) {
             Some(first) => first.output.schema.project(&first.columns).map_err(broken)?,
             None => Schema::empty(),
         };
         Ok(Self {
             holder: request.holder.clone(),
             schema: Arc::new(schema),
+            outputs_left: outputs.iter().filter(|it| it.is_last).count(),
             outputs,
             runs: None,
             next_run: 0,
@@ -91,18 +117,21 @@ impl Cursor {
 
     /// How many outputs have not been walked to their end.
     pub fn outputs_left(&self) -> usize {
-        self.outputs.len()
+        self.outputs_left
     }
 
     /// The next rows. At the end of each output it is `None` once.
     pub fn next_of_output(&mut self) -> Result<Option<Stretch>, Failure> {
-        if !self.outputs.is_empty()
-            && let Some(rows) = self.step()?
-        {
-            return Ok(Some(rows));
+        while !self.outputs.is_empty() {
+            if let Some(rows) = self.step()? {
+                return Ok(Some(rows));
+            }
+            (self.runs, self.next_run) = (None, 0);
+            if self.outputs.pop_front().is_some_and(|it| it.is_last) {
+                self.outputs_left -= 1;
+                break;
+            }
         }
-        self.outputs.pop_front();
-        (self.runs, self.next_run) = (None, 0);
         Ok(None)
     }
 

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use pivotwell_protocol::{PREFIXES_A_BUCKET, prefix_step};
+use pivotwell_protocol::{BucketRange, PREFIXES, PREFIXES_A_BUCKET, prefix_step};
 use pivotwell_runtime::prefetch::prefetch;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,15 @@ const STEPS_A_READER: usize = 4;
 /// The most prefixes that a cell, or a page on disk, should have for so many `readers`.
 pub(super) fn step_for(readers: u32) -> u32 {
     prefix_step(STEPS_A_READER * readers as usize)
+}
+
+/// The whole buckets from the lowest of these `prefixes` to the highest, or all if they span over half.
+/// A run of one worker's range can then have narrow cells.
+pub(super) fn buckets_of(prefixes: &[u32]) -> BucketRange {
+    let (low, high) =
+        prefixes.iter().fold((PREFIXES, 0), |(low, high), &it| (it.min(low), it.max(high)));
+    let prefixes = if high - low < PREFIXES / 2 { low..high + 1 } else { 0..PREFIXES };
+    BucketRange { prefixes }.touched().into()
 }
 
 #[derive(Serialize, Deserialize)]

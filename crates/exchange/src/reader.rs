@@ -34,13 +34,14 @@ use futures::{Stream, StreamExt, ready};
 use parking_lot::Mutex;
 use pivotwell_protocol::{
     AttemptId, Blocks, ExchangeId, Failure, Manifest, OpenReply, QueryId, ReadPace, Route, Rows,
-    StalledReader,
+    Sink, StalledReader,
 };
 
 use super::cursor::Cursor;
 use super::flat;
 use super::frame::Frame;
 use super::merge::{Merger, PAGE};
+use super::pack::Members;
 use super::packed::Stretch;
 use super::size::compact_bytes;
 use super::sources::{Sources, Waiter};
@@ -155,6 +156,15 @@ pub struct ExchangeReadExec {
 }
 
 impl ExchangeReadExec {
+    /// For a relay that only copies to `sink`: leaves out the outputs that it can share instead.
+    pub fn take_members(&mut self, sink: &Sink) -> Members {
+        let ExchangeReader { store, address, .. } = &self.reader;
+        let own = self.requests.iter_mut().find(|request| *request.holder == **address);
+        let members = own.map(|request| store.take_members(request, sink)).unwrap_or_default();
+        self.requests.retain(|request| !request.parts.is_empty());
+        members
+    }
+
     /// Does nothing until it is polled.
     pub fn stream(&self) -> SendableRecordBatchStream {
         let schema = self.schema();

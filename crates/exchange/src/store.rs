@@ -14,7 +14,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use parking_lot::{Mutex, MutexGuard};
-use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, QueryId, Rows, SqlState};
+use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, QueryId, Size, SqlState};
 
 use super::bookkeeping::{Bookkeeping, Entry};
 use super::disk::{DiskRun, Folder};
@@ -58,7 +58,9 @@ pub(super) struct StoredOutput {
     /// The lists that an [eviction](super::evict) has replaced.
     pub old_lists: Mutex<Vec<Weak<RunList>>>,
     /// Set when the writer finishes.
-    pub rows: OnceLock<Rows>,
+    pub size: OnceLock<Size>,
+    /// Of a [pack](super::pack).
+    pub members: OnceLock<Vec<Arc<StoredOutput>>>,
     pub discarded: AtomicBool,
     /// Its own, and one for each of its files.
     pub entries: Mutex<Vec<Entry>>,
@@ -179,7 +181,7 @@ impl OutputStore {
         let mut finished = BTreeMap::new();
         let keys = (query, AttemptId(0), ExchangeId(0))..(query, end, ExchangeId(0));
         for (key, output) in self.0.outputs.lock().range(keys) {
-            *finished.entry(key.1).or_insert(true) &= output.rows.get().is_some();
+            *finished.entry(key.1).or_insert(true) &= output.size.get().is_some();
         }
         finished.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
@@ -196,7 +198,10 @@ impl OutputStore {
 
     /// All outputs, and a guard that keeps two evictions from writing the same rows twice.
     pub(super) fn begin_eviction(&self) -> (MutexGuard<'_, ()>, Vec<Arc<StoredOutput>>) {
-        (self.0.evicting.lock(), self.0.outputs.lock().values().cloned().collect())
+        let turn = self.0.evicting.lock();
+        let entered = Vec::from_iter(self.0.outputs.lock().values().cloned());
+        // A pack's members may have been discarded. One that comes twice has nothing left the second time.
+        (turn, entered.into_iter().flat_map(StoredOutput::with_members).collect())
     }
 
     /// Counts memory that serving the store takes, whether or not the pool has it to spare.
@@ -226,11 +231,11 @@ impl OutputStore {
         }
     }
 
-    /// A finished output, and its rows.
-    pub(super) fn get(&self, key: OutputKey) -> Option<(Arc<StoredOutput>, Rows)> {
+    /// A finished output, and its size.
+    pub(super) fn get(&self, key: OutputKey) -> Option<(Arc<StoredOutput>, Size)> {
         let output = self.0.outputs.lock().get(&key).cloned()?;
-        let rows = *output.rows.get()?;
-        Some((output, rows))
+        let size = *output.size.get()?;
+        Some((output, size))
     }
 
     /// Keeps a run in memory, if both the store's limit and the pool allow.

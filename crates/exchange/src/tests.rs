@@ -6,6 +6,7 @@ mod layouts;
 mod long_runs;
 mod memory;
 mod moves;
+mod packs;
 mod widths;
 
 use std::ops::Range;

@@ -18,9 +18,10 @@ use pivotwell_protocol::{
 
 use super::bookkeeping::Bookkeeping;
 use super::flat;
-use super::index::{CellIndex, step_for};
+use super::index::{CellIndex, buckets_of, step_for};
 use super::interleave::{Interleaver, WORKSPACE_BYTES};
 use super::keys::{KeyOrder, Samples};
+use super::pack::Members;
 use super::packer::Packer;
 use super::run::Run;
 use super::size::{Limit, array_bytes};
@@ -71,13 +72,15 @@ pub struct OutputWriter {
     sketches: Vec<(usize, Sketcher)>,
     hot_keys: HotKeys,
     key_sample: HashSample,
+    /// Of the rows that it has taken, and of those that it shares.
     size: Size,
+    shared: Size,
     /// The rows of the next short run.
     pending: Packer,
     /// The short runs that are to become the next long one, and their bytes.
     waiting: Vec<Arc<Run>>,
     waiting_bytes: usize,
-    has_many_readers: bool,
+    readers: u32,
     /// For the waiting runs, the pending rows, and their copy when they are put in order.
     reservation: MemoryReservation,
     hashes: Vec<u64>,
@@ -142,7 +145,7 @@ impl OutputStore {
             MemoryLimit::Finite(pool) => LONG_RUN_BYTES.min(pool / LONG_RUNS_IN_POOL),
             MemoryLimit::Infinite | MemoryLimit::Unknown => LONG_RUN_BYTES,
         };
-        let (runs, old_lists, rows, discarded) = Default::default();
+        let (runs, old_lists, size, members, discarded) = Default::default();
         // A sort reads the keys of its runs, and the coordinator should spend nothing on a result.
         let pending = Packer::new(stored.clone(), !matches!(sink.layout, Layout::Hashed(_)));
         let entry = self.bookkeeping().charge(query, size_of::<StoredOutput>());
@@ -157,7 +160,8 @@ impl OutputStore {
             long_run_bytes,
             runs,
             old_lists,
-            rows,
+            size,
+            members,
             discarded,
         });
         if !self.enter(key, &output) {
@@ -173,10 +177,11 @@ impl OutputStore {
             hot_keys: HotKeys::default(),
             key_sample: HashSample::default(),
             size: Size::default(),
+            shared: Size::default(),
             pending,
             waiting: Vec::new(),
             waiting_bytes: 0,
-            has_many_readers: readers >= READERS_WORTH_LONG_RUNS,
+            readers,
             reservation: MemoryConsumer::new("output writer").register(self.pool()),
             hashes: Vec::new(),
         })
@@ -208,6 +213,14 @@ impl OutputWriter {
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         self.check_wanted()?;
         INTAKE.cut(batch).try_for_each(|(rows, bytes)| self.take(&rows, bytes))
+    }
+
+    /// Makes the output a [pack](super::pack). Their rows count toward its size, but toward no sketch or
+    /// hot bucket. Only the first call has any effect.
+    pub fn share(&mut self, members: Members) {
+        if self.output.members.set(members.outputs).is_ok() {
+            self.shared = members.size;
+        }
     }
 
     /// `batch_bytes` is of all its columns.
@@ -287,10 +300,12 @@ impl OutputWriter {
         if rows == 0 {
             return Ok(());
         }
+        let mut readers = self.readers;
         let (index, order) = match (&mut self.arrangement, &self.output.order) {
             (Arrangement::Hashed { prefixes, .. }, _) if !prefixes.is_empty() => {
-                let (index, order) =
-                    CellIndex::sort(prefixes, ALL_BUCKETS.prefixes, self.output.step);
+                let within = buckets_of(prefixes);
+                readers = (f64::from(readers) * within.share_of(&ALL_BUCKETS)).ceil() as u32;
+                let (index, order) = CellIndex::sort(prefixes, within.prefixes, self.output.step);
                 prefixes.clear();
                 (index, Some(order))
             }
@@ -308,7 +323,7 @@ impl OutputWriter {
         }
         let kept = self.pending.allocated_bytes();
         self.reserve_at_most(self.waiting_bytes + WORKSPACE_BYTES.max(kept + run.memory_bytes()));
-        if !self.has_many_readers && self.try_hold(&run) {
+        if readers < READERS_WORTH_LONG_RUNS && self.try_hold(&run) {
             return Ok(());
         }
         self.waiting_bytes += run.memory_bytes();
@@ -362,8 +377,8 @@ impl OutputWriter {
         self.store_waiting()?;
         self.check_wanted()?;
         let sketches = self.sketches.drain(..).map(|(_, sketcher)| sketcher.finish()).collect();
-        let mut output =
-            Output { exchange: self.key.2, size: self.size, sketches, ..Output::default() };
+        let size = [self.size, self.shared].into_iter().sum();
+        let mut output = Output { exchange: self.key.2, size, sketches, ..Output::default() };
         match std::mem::replace(&mut self.arrangement, Arrangement::Discarded) {
             Arrangement::Hashed { sizes, .. } => {
                 output.hot_buckets = hot_buckets(&sizes, self.size);
@@ -374,7 +389,7 @@ impl OutputWriter {
             Arrangement::AsWritten => {}
             Arrangement::Discarded => return Ok(output),
         }
-        self.output.rows.get_or_init(|| self.size.rows);
+        self.output.size.get_or_init(|| output.size);
         Ok(output)
     }
 
@@ -388,7 +403,7 @@ impl OutputWriter {
 
 impl Drop for OutputWriter {
     fn drop(&mut self) {
-        if self.output.rows.get().is_none() {
+        if self.output.size.get().is_none() {
             self.store.withdraw(self.key, &self.output);
         }
     }

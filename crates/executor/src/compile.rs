@@ -217,7 +217,7 @@ impl Compiler<'_> {
         Ok(plan)
     }
 
-    fn source(&self) -> Result<Plan> {
+    fn source(&mut self) -> Result<Plan> {
         let (mut rows, mut blocks) = (Vec::new(), Vec::new());
         for piece in self.task.slice.pieces.iter().cloned() {
             match piece {
@@ -228,7 +228,11 @@ impl Compiler<'_> {
         match &self.task.fragment.source {
             Source::Scan(scan) if blocks.is_empty() => self.scan(scan, rows),
             Source::Exchange { columns } if rows.is_empty() => {
-                Ok(self.task_env.read(&blocks, columns, &self.progress.shuffled)?.into_plan())
+                let mut read = self.task_env.read(&blocks, columns, &self.progress.shuffled)?;
+                if self.task.is_relay && self.task.fragment.steps.is_empty() {
+                    self.outputs.members = read.take_members(&self.task.fragment.sink);
+                }
+                Ok(read.into_plan())
             }
             Source::Lookup(_) => {
                 let (task, task_env) = (self.task.clone(), self.task_env.clone());

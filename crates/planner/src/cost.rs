@@ -1,6 +1,6 @@
 //! What work costs, in nanoseconds of one core. Only the ratios matter.
 
-use pivotwell_protocol::{Bytes, Settings, Strategy};
+use pivotwell_protocol::{Bytes, Settings, ShuffleRoute, Strategy};
 
 use crate::in_place::Alignment;
 
@@ -62,6 +62,7 @@ pub struct Costs {
     pub broadcast_limit: Bytes,
     /// Unset in the reference run, whose workers also take all joins in their planned order.
     pub adaptive: bool,
+    pub shuffle_route: ShuffleRoute,
 }
 
 /// One input of a join.
@@ -84,7 +85,12 @@ impl Costs {
         // A hash table takes up to twice its rows' size, and several are in use at once.
         let from_budget = Bytes(capacity.worker_memory.0 / 16);
         let broadcast_limit = settings.broadcast_limit.unwrap_or(from_budget);
-        Self { capacity, broadcast_limit, adaptive: settings.adaptive }
+        Self {
+            capacity,
+            broadcast_limit,
+            adaptive: settings.adaptive,
+            shuffle_route: settings.shuffle_route,
+        }
     }
 
     pub fn slots(&self) -> usize {

@@ -135,7 +135,13 @@ impl Planner {
                 Operator::Window(Window { division: in_phase(Phase::Edges), ..window.clone() });
             let (count, layout) = (slices.len(), Layout::Sorted(division.keys.clone()));
             let columns = [division.columns_read(), division.edge_columns()];
-            let edges = self.hand_over_relay(slices, vec![Step::Apply(step)], columns, layout);
+            let edges = self.hand_over_relay(
+                slices,
+                vec![Step::Apply(step)],
+                columns,
+                layout,
+                Default::default(),
+            );
             window.division = in_phase(Phase::Ranges { edges: whole(edges, 0..count) });
         }
     }

@@ -433,6 +433,7 @@ impl Planner {
             owns_source: matches!(&pipeline.source.origin, Origin::Sealed { parts, .. }
                 if parts.iter().all(|part| self.estimates.exchange(part.exchange).has_one_reader)),
             is_relay: false,
+            routing: Default::default(),
         };
         let written = self.estimates.exchange_mut(fragment.sink.exchange);
         written.repeatable &= stage.repeatable;

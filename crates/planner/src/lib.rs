@@ -48,4 +48,5 @@ pub use cost::Capacity;
 pub use in_place::BuildTables;
 pub use planner::{Command, Planner};
 pub use profile::Versions;
+pub use relay::{Bypass, Homes, Routing, Tie};
 pub use stage::{PlannedSlice, Stage, StageScan};

@@ -45,6 +45,8 @@ pub enum Command {
     /// Nothing has read this exchange, and nothing will.
     Discard(ExchangeId),
     Release(BroadcastId),
+    /// All stages are to read their shuffles without relays. Only chaos asks for that.
+    Bypass,
     /// Every slice of the result has been committed.
     Finish,
     Fail(Error),
@@ -368,6 +370,9 @@ impl Planner {
             decisive |= self.watch_fetches(id, slice, &finished.counts);
         }
         decisive |= self.must_leave_place(id);
+        if self.chaos.as_ref().is_some_and(|it| it.bypasses(id, self.stages[id.index()].commits)) {
+            self.commands.push(Command::Bypass);
+        }
         if complete {
             self.halt_all([id]);
         }

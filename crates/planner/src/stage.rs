@@ -47,6 +47,7 @@ pub struct Stage {
     /// It only copies rows for a later stage, which must wait for it. The output of each slice has that
     /// slice's position. The planner is not told of its commits.
     pub is_relay: bool,
+    pub routing: crate::Routing,
 }
 
 #[derive(Clone, Debug)]
@@ -102,6 +103,15 @@ impl Stage {
         let start = self.slices[slice].positions.nth(0).unwrap_or(slice as u64);
         let stripe = self.scan.as_ref().and_then(|scan| scan.stripes.get(slice).copied());
         InputPlace { stage: self.id.0, start, stripe }
+    }
+
+    /// Translates the workers that it prefers into the ids that a later coordinator knows them by.
+    pub fn rename_workers(&mut self, current_id: impl Fn(WorkerId) -> WorkerId) {
+        self.slices.iter_mut().for_each(|slice| slice.near = slice.near.map(&current_id));
+        if let Some(homes) = &mut self.routing.homes {
+            let rename = |team: &Vec<WorkerId>| team.iter().copied().map(&current_id).collect();
+            homes.teams = homes.teams.iter().map(rename).collect();
+        }
     }
 
     pub fn uncut(&self) -> usize {

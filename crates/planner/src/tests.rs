@@ -148,7 +148,7 @@ impl Story {
                     self.pending.retain(|&pending| pending != (stage.index(), slice))
                 }
                 Command::Fail(error) => panic!("{error}"),
-                Command::Discard(_) | Command::Release(_) | Command::Finish => {}
+                Command::Discard(_) | Command::Release(_) | Command::Bypass | Command::Finish => {}
             }
         }
         if self.planner.is_paused() {

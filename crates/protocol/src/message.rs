@@ -131,6 +131,8 @@ pub struct Task {
     pub home: Option<crate::DiskId>,
     /// For a [`Diversion`](crate::Diversion): keys that no other slice has, in ascending order.
     pub own_keys: Vec<crate::Span>,
+    /// Nothing is learned from its output, which may therefore share the rows of outputs that it only copies.
+    pub is_relay: bool,
 }
 
 /// The committed outputs of a sealed exchange. Nothing else is ever read.

@@ -36,6 +36,10 @@ pub struct Settings {
     /// gains only coverage, and costs a large query a vain try (journal/lookups.md). Turn it on only to
     /// test that the try changes no answer.
     pub single_task: SingleTask,
+    /// Forcing one is off by default. It lets a benchmark compare the routes on a real network, and a test
+    /// take them in a small cluster. No gain over the planner's choice was measured
+    /// (journal/packs-and-grids.md). Turn it on only to compare or to test.
+    pub shuffle_route: ShuffleRoute,
 }
 
 impl Default for Settings {
@@ -50,6 +54,7 @@ impl Default for Settings {
             join_order: JoinOrder::Auto,
             pivot_chaos: 0,
             single_task: SingleTask::Auto,
+            shuffle_route: ShuffleRoute::Auto,
         }
     }
 }
@@ -73,6 +78,19 @@ pub enum SingleTask {
     Auto,
     On,
     Off,
+}
+
+/// How the rows of a shuffle reach the slices that read them.
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+pub enum ShuffleRoute {
+    Auto,
+    /// Each slice calls each holder.
+    Direct,
+    /// Each worker calls each holder, for all of its slices.
+    Fetch,
+    /// Along a row of workers, and then along a column.
+    Grid,
 }
 
 /// The order of the joins in plan version 1.

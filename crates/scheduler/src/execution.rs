@@ -9,6 +9,7 @@ mod outgrown;
 mod placement;
 mod precautions;
 mod recovery;
+mod relays;
 mod scratch;
 mod speculation;
 mod state;
@@ -289,6 +290,7 @@ impl QueryExecution {
             Entry::Counted { stage, slice, ref counts } => {
                 self.consult(cx, |planner| planner.progress(stage, slice, counts));
             }
+            Entry::Bypassed => self.bypass_relays(cx),
             Entry::Cut(stage) => self.consult(cx, |planner| planner.cut_more(stage)),
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
@@ -333,8 +335,7 @@ impl QueryExecution {
                 Command::Launch(mut stage) => {
                     self.journal.note_launch(&stage);
                     if let Some(takeover) = &self.takeover {
-                        let hints = stage.slices.iter_mut().filter_map(|it| it.near.as_mut());
-                        hints.for_each(|near| *near = takeover.current_id(*near));
+                        stage.rename_workers(|worker| takeover.current_id(worker));
                     }
                     self.ledger.add_stage(stage);
                 }
@@ -363,6 +364,7 @@ impl QueryExecution {
                 Command::Release(broadcast) => {
                     self.deployment.send_to_all(cx, &Order::Release { query, broadcast });
                 }
+                Command::Bypass => self.bypass_relays(cx),
                 Command::Finish => self.finish(cx),
                 Command::Fail(error) => self.fail(error),
             }
@@ -543,6 +545,8 @@ impl QueryExecution {
             return;
         };
         self.dismiss(cx, other_attempts, DiscardReason::Outrun);
+        let spent = self.ledger.drop_fetched(stage, slice);
+        self.dismiss(cx, spent, DiscardReason::InputLost);
         self.totals.bytes_shuffled += finished.counts.shuffled;
         self.totals.bytes_broadcast += finished.counts.broadcast;
         self.totals.bytes_spilled += finished.counts.spilled;

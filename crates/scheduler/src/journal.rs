@@ -85,6 +85,8 @@ pub enum Entry<'a> {
     LookupNeedsFiles(WantedKeys),
     /// The planner had run out of fuel, and goes on.
     Continue,
+    /// The disks had no room for relays, so the stages that had any read from the writers.
+    Bypassed,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

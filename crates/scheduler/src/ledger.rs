@@ -8,11 +8,13 @@
 //! methods keep true is listed in [`invariants`].
 
 mod extension;
+mod homes;
 mod hot_buckets;
 mod invariants;
 mod lifetimes;
 mod losses;
 mod manifests;
+mod relays;
 mod replicas;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -22,10 +24,11 @@ use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Stage};
 use pivotwell_protocol::{
-    AttemptId, Bytes, Counts, ExchangeId, Finished, Join, JoinId, Layout, Move, Piece, Rows, Size,
+    AttemptId, Bytes, Counts, ExchangeId, Finished, Join, JoinId, Layout, Move, Rows, Size,
     StageId, Step, WorkerId,
 };
 
+use self::homes::HomeIndex;
 use self::hot_buckets::HotBuckets;
 pub use self::lifetimes::DROPPED;
 use self::losses::FirstSource;
@@ -73,6 +76,7 @@ pub struct StageEntry {
     mean_rows: f64,
     pub waiting: BTreeSet<usize>,
     pub locality: Locality,
+    pub homes: Option<Box<HomeIndex>>,
     pub reads: BTreeSet<ExchangeId>,
     pub timing: Timing,
     /// The workers that have committed a slice of the stage, and so have built its broadcasts.
@@ -245,18 +249,14 @@ impl Ledger {
     }
 
     pub fn add_stage(&mut self, stage: Stage) {
-        let pieces = stage.slices.iter().flat_map(|planned| &planned.slice.pieces);
-        let sources =
-            pieces.filter_map(
-                |piece| if let Piece::Blocks(blocks) = piece { Some(blocks) } else { None },
-            );
         let mean = stage.slices.iter().map(|it| it.rows).sum::<f64>() / stage.slices.len() as f64;
         let mut entry = StageEntry {
-            reads: sources.chain(stage.fragment.sides()).map(|blocks| blocks.exchange).collect(),
+            reads: relays::reads_of(&stage),
             slices: stage.slices.iter().map(|planned| SliceEntry::new(planned, mean)).collect(),
             mean_rows: mean,
             waiting: (0..stage.slices.len()).collect(),
             locality: Locality::default(),
+            homes: None,
             timing: Timing::default(),
             committed_on: BTreeSet::new(),
             not_before: Duration::ZERO,
@@ -265,24 +265,10 @@ impl Ledger {
             stage,
         };
         entry.locality.extend(&entry.stage, &entry.slices, 0..entry.slices.len());
+        entry.index_homes();
         self.reserve_places(&mut entry);
         self.wanting.insert(entry.stage.id);
         self.stages.entry(entry.stage.id).or_insert(entry);
-    }
-
-    /// A relay's readers were cut before it ran, so its slices have their places from the start, and
-    /// commit as a recomputation does.
-    fn reserve_places(&mut self, entry: &mut StageEntry) {
-        if !entry.stage.is_relay {
-            return;
-        }
-        let (stage, id) = (entry.stage.id, entry.stage.fragment.sink.exchange);
-        let exchange = self.exchanges.entry(id).or_default();
-        exchange.unwritten = entry.slices.len();
-        for (slice, reserved) in entry.slices.iter_mut().enumerate() {
-            reserved.places = Some(vec![(id, slice)]);
-            exchange.outputs.push(OutputEntry { stage, slice, ..OutputEntry::default() });
-        }
     }
 
     pub fn slice(&self, stage: StageId, slice: usize) -> &SliceEntry {
@@ -343,8 +329,10 @@ impl Ledger {
 
     /// Translates each slice's preferred worker into the id that this coordinator knows it by.
     pub fn rename_hints(&mut self, current_id: impl Fn(WorkerId) -> WorkerId) {
-        let slices = self.stages.values_mut().flat_map(|entry| &mut entry.stage.slices);
-        slices.for_each(|slice| slice.near = slice.near.map(&current_id));
+        for entry in self.stages.values_mut() {
+            entry.stage.rename_workers(&current_id);
+            entry.index_homes();
+        }
     }
 
     /// Attempts that begin from now on have no lower id than `first`.
@@ -402,6 +390,9 @@ impl Ledger {
             self.second_sources.remove(&(stage, slice));
         }
         entry.locality.set_state(slice, &state);
+        if let Some(homes) = &mut entry.homes {
+            homes.set_waiting(&entry.stage, slice, state == SliceState::Waiting);
+        }
         if state == SliceState::Waiting {
             entry.waiting.insert(slice)
         } else {
@@ -556,6 +547,7 @@ impl Ledger {
                     }
                 }
             }
+            entry.index_homes();
         }
         relays.into_iter().for_each(|relay| self.grow(relay, growth, limit));
     }
@@ -601,23 +593,6 @@ impl Ledger {
         self.set(stage, slice, SliceState::Retired)
     }
 
-    /// A committed slice that must be computed again needs the relays that were retired with its stage.
-    pub fn resume_relay(&mut self, exchange: ExchangeId) {
-        let Some(relay) = self.relay_of(exchange) else { return };
-        // They are retired together.
-        let is_retired = |it: &SliceEntry| it.state == SliceState::Retired;
-        if self.stages[&relay].slices.iter().any(is_retired) {
-            for slice in self.uncommitted(relay) {
-                self.set(relay, slice, SliceState::Waiting);
-            }
-        }
-    }
-
-    fn relay_of(&self, exchange: ExchangeId) -> Option<StageId> {
-        let writer = self.exchanges.get(&exchange)?.outputs.first()?.stage;
-        self.stages[&writer].stage.is_relay.then_some(writer)
-    }
-
     fn uncommitted(&self, stage: StageId) -> Vec<usize> {
         let slices = &self.stages[&stage].slices;
         (0..slices.len()).filter(|&slice| !self.has_committed(&slices[slice])).collect()
@@ -635,7 +610,9 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::{ALL_BUCKETS, Blocks, Fragment, PlanVersion, Selection, Sink, Source};
+    use pivotwell_protocol::{
+        ALL_BUCKETS, Blocks, Fragment, Piece, PlanVersion, Selection, Sink, Source,
+    };
 
     use super::*;
 
@@ -666,6 +643,7 @@ mod tests {
             steady_marks: false,
             owns_source: false,
             is_relay,
+            routing: Default::default(),
         }
     }
 

@@ -35,7 +35,7 @@ pub enum Fault {
     /// It refuses every broadcast.
     Full,
     /// Its scratch space is nearly full. While it holds outputs of several queries, it refuses a task.
-    #[cfg_attr(not(test), expect(dead_code, reason = "drawing it would change all named seeds"))]
+    /// It is never drawn at random, which would change all named seeds.
     ShortOfDisk,
     /// It asks to leave, exits once it may or its time is up, and is started again with nothing.
     Drain,

@@ -202,8 +202,39 @@ pub fn simulate_in_place(seed: u64) -> Result<Coverage, String> {
     played.map_err(|broken| format!("with joins in place, seed {seed}: {broken}"))
 }
 
+/// Every join begins as a shuffle, and every shuffle takes relays. In turn, parts can come out differently
+/// each time, coordinators fail too, and disks fill.
+pub fn simulate_relays(seed: u64) -> Result<Coverage, String> {
+    use pivotwell_protocol::{JoinStrategy, ShuffleRoute};
+    let mut random = Random::seed_from_u64(seed);
+    let mut scenario = world::Scenario::random(&mut random);
+    scenario.workers = scenario.workers.max(2 + seed as usize % 7);
+    match seed % 4 {
+        0 => scenario.cases = vec![queries::Builder::hazardous_case(&mut random)],
+        1 => scenario.troubles = 2,
+        2 => {
+            (scenario.troubles, scenario.longest_task) = (seed as u32 / 4 % 2, 400);
+            scenario.strike = |random| match random.random_bool(0.6) {
+                true => faults::Strike {
+                    fault: faults::Fault::ShortOfDisk,
+                    duration: Duration::from_secs(30),
+                },
+                false => faults::Strike::random(random),
+            };
+        }
+        _ => {}
+    }
+    for case in &mut scenario.cases {
+        case.settings.join_strategy = JoinStrategy::Shuffle;
+        case.settings.shuffle_route =
+            [ShuffleRoute::Fetch, ShuffleRoute::Grid][random.random_range(0..2)];
+    }
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with relays, seed {seed}: {broken}"))
+}
+
 /// All the ways to play a seed.
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 13] = [
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 14] = [
     simulate,
     simulate_takeovers,
     simulate_failovers,
@@ -217,6 +248,7 @@ pub const KINDS: [fn(u64) -> Result<Coverage, String>; 13] = [
     simulate_own_keys,
     simulate_in_place,
     simulate_lookups_in_rounds,
+    simulate_relays,
 ];
 
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {

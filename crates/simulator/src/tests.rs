@@ -2,6 +2,7 @@ mod fan_out;
 mod in_place;
 mod late_columns;
 mod own_keys;
+mod relays;
 mod stories;
 mod uncut_scans;
 mod wide_stages;

@@ -96,6 +96,7 @@ impl Coordinator {
             place: Default::default(),
             home: None,
             own_keys: Vec::new(),
+            is_relay: false,
             build_files: Vec::new(),
             due: Default::default(),
             query: QUERY,

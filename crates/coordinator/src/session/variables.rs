@@ -215,6 +215,12 @@ const VARIABLES: &[Variable] = &[
         |all| all.gather_inserts.to_string(),
     ),
     typed(
+        "pivotwell.shuffle_route",
+        "auto, direct, fetch or grid",
+        |all, text| text.parse().ok().map(|to| all.settings.shuffle_route = to),
+        |all| all.settings.shuffle_route.to_string(),
+    ),
+    typed(
         "pivotwell.pivot_chaos",
         "a whole number, or 0 for none",
         |all, text| {

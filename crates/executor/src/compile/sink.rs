@@ -12,7 +12,7 @@ use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use futures::{FutureExt, StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
-use pivotwell_exchange::{OutputStore, OutputWriter};
+use pivotwell_exchange::{Members, OutputStore, OutputWriter};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_protocol::{
     AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Output, QueryId,
@@ -139,6 +139,8 @@ pub(super) struct Outputs {
     readers: u32,
     store: OutputStore,
     marks: Vec<Writer>,
+    /// What the sink's output shares, and does not copy.
+    pub members: Members,
 }
 
 impl Outputs {
@@ -149,6 +151,7 @@ impl Outputs {
             readers: task.readers,
             store: store.clone(),
             marks: Vec::new(),
+            members: Members::default(),
         }
     }
 
@@ -185,11 +188,13 @@ impl SinkExec {
     pub(super) fn try_new(
         input: Plan,
         sink: &Sink,
-        outputs: Outputs,
+        mut outputs: Outputs,
         progress: Arc<Progress>,
     ) -> Result<Self> {
+        let rows = outputs.writer(sink, &input.schema())?;
+        rows.lock().iter_mut().for_each(|it| it.share(std::mem::take(&mut outputs.members)));
         Ok(Self {
-            rows: outputs.writer(sink, &input.schema())?,
+            rows,
             input,
             is_result: sink.layout == Layout::Result,
             outputs: Arc::new(outputs),

@@ -17,6 +17,7 @@ use crate::graph::Set;
 use crate::legality;
 use crate::plan::ScanId;
 use crate::planner::Planner;
+use crate::relay::Forced;
 use crate::slicing::CutLimits;
 
 const REASON: &str = "pivot_chaos chose this moment";
@@ -50,6 +51,8 @@ enum Question {
     Diverts,
     SplitsByKey,
     Pauses,
+    Levels,
+    Bypasses,
 }
 
 impl Chaos {
@@ -102,9 +105,17 @@ impl Chaos {
         self.draws(Question::Pauses, 0, 0.25)
     }
 
-    /// Whether a stage reads through relays that would not pay.
-    pub fn relays(&self, stage: StageId) -> bool {
-        self.draws(Question::Relays, stage.0, 0.2)
+    /// Perhaps has a stage read through relays that would not pay.
+    pub fn relays(&self, stage: StageId) -> Option<Forced> {
+        let passes = |level: u32| self.draws(Question::Levels, 3 * stage.0 + level, 0.6);
+        let forced = || Forced { packs: passes(0), by_grid: passes(1), fetches: passes(2) };
+        self.draws(Question::Relays, stage.0, 0.2).then(forced)
+    }
+
+    /// Whether a stage gives its relays up after so many `commits`, as it would for a full disk.
+    pub fn bypasses(&self, stage: StageId, commits: usize) -> bool {
+        self.relays(stage).is_some()
+            && self.draws(Question::Bypasses, stage.0 << 8 ^ commits as u32, 0.05)
     }
 
     /// Perhaps has a scan cut a slice or two at a time, however short it is.

@@ -1,13 +1,14 @@
 //! Cuts a shuffle into ranges of buckets, and its hot buckets into parts.
 //!
-//! Each slice calls on every holder, so in a large cluster more slices cost more calls, while fewer
-//! leave slots idle at the end. Both are kept small by few waves of slices that shrink.
+//! A slice that calls on every holder costs many calls in a large cluster, while few slices leave slots
+//! idle at the end. So there are few waves of slices that shrink, or else each worker
+//! [fetches](crate::relay) its range once, and its slices call nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, Algorithm, BUCKETS, Blocks, BucketRange, Bytes, PREFIXES, PREFIXES_A_BUCKET, Side,
-    Size, prefix_step,
+    ALL_BUCKETS, Algorithm, BUCKETS, Blocks, BucketRange, PREFIXES, PREFIXES_A_BUCKET, Side, Size,
+    prefix_step,
 };
 
 use super::{LARGEST_BUCKET_SLICE, Portion, SHUFFLE_WAVES, Slicer};
@@ -15,9 +16,9 @@ use crate::cost::SMALLEST_TASK;
 use crate::estimates::{in_buckets, selected_buckets};
 
 /// Calls on so few holders cost a slice nothing worth counting.
-const FEW_HOLDERS: u64 = 16;
-/// A call costs about as much as it does to wait, at the stage's end, for this many bytes.
-const BYTES_OF_A_CALL: Bytes = Bytes::kib(256);
+const FEW_HOLDERS: usize = 16;
+/// A slice that calls many holders is long. With fewer waves, a slow worker's one would end its stage.
+const FEWEST_WAVES_FROM_MANY: usize = 2;
 /// The first slices are this much larger than the mean, and the last this much smaller.
 const TAPER: f64 = 0.6;
 /// Slices end at multiples of a step. With so many steps for each slot, the slots' shares differ by 8%.
@@ -49,32 +50,28 @@ impl Slicer<'_> {
         let all = [parts, &builds].concat();
         let memory = self.costs.capacity.worker_memory.0 * u64::from(self.costs.capacity.workers)
             / self.costs.slots() as u64;
-        let calls = self.holders(&all).saturating_sub(FEW_HOLDERS) * BYTES_OF_A_CALL.0;
-        let largest =
-            LARGEST_BUCKET_SLICE.0.max((4 * calls).min(memory / 12)).min(memory / 8).max(1);
-        let (slots, bytes) =
-            (self.costs.slots() as f64, self.estimates.parts_size(&all).bytes.0 as f64);
-        let waves = (bytes / slots / calls.max(1) as f64).sqrt();
-        // A second wave that is not full would leave most slots idle for as long as it lasts.
-        let waves = if waves < 1.5 { 1.0 } else { waves.max(2.0) };
-        let most = if calls == 0 { usize::MAX } else { (waves * slots) as usize };
         let held =
             if builds.is_empty() { self.estimates.parts_size(parts).bytes } else { built.bytes };
         let reserved = built.bytes.0 + built.rows.0 * TABLE_BYTES_A_ROW;
-        let to_fit = (held.0 / largest).max(reserved / (memory / TABLES_IN_MEMORY).max(1)) as usize;
-        // Beyond a slice for each bucket, a table spills sooner than the coordinator runs out of room.
-        let to_fit = to_fit.min(self.at_most.max(BUCKETS.into()));
-        let count = self
+        let to_hold = |largest: u64| {
+            let count = (held.0 / largest.min(memory / 8).max(1))
+                .max(reserved / (memory / TABLES_IN_MEMORY).max(1));
+            // Beyond a slice for each bucket, a table spills sooner than the coordinator runs out of room.
+            (count as usize).min(self.at_most.max(BUCKETS.into()))
+        };
+        let to_fit = to_hold(LARGEST_BUCKET_SLICE.0.max(memory / 12));
+        let wished = self
             .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)
-            .min(most)
             .min((SHUFFLE_WAVES * self.costs.slots()).max(BUCKETS.into()))
-            .max(to_fit);
+            .max(to_hold(LARGEST_BUCKET_SLICE.0));
+        let (count, calls_many) = self.afford(parts, wished, to_fit);
         if count == 1 {
             return vec![Portion::of_blocks(parts.to_vec(), ALL_BUCKETS, self.estimates)];
         }
         let (mut weights, hot) = self.bucket_weights(&all);
-        if calls > 0 {
-            taper(&mut weights, TAPER * (count as f64 / slots - 1.0).clamp(0.0, 1.0));
+        if calls_many {
+            let waves = count as f64 / self.costs.slots() as f64;
+            taper(&mut weights, TAPER * (waves - 1.0).clamp(0.0, 1.0));
         }
         let steps = match count.min(self.costs.slots()) {
             busy @ ..SLOTS_WITH_LONG_RUNS => CELLS_OF_A_SHORT_RUN.min(STEPS_A_SLOT * busy),
@@ -106,13 +103,28 @@ impl Slicer<'_> {
         portions
     }
 
-    /// How many calls it takes to read some of each of `parts`.
-    fn holders(&self, parts: &[Blocks]) -> u64 {
-        let exchanges: BTreeSet<_> = parts.iter().map(|part| part.exchange).collect();
-        let holders = exchanges.into_iter().flat_map(|id| {
-            self.estimates.exchange(id).outputs.iter().map(move |output| (id, output.holder))
-        });
-        holders.collect::<BTreeSet<_>>().len() as u64
+    /// How many of the `wished` slices the calls allow, and whether each calls many holders. If too few for all slots,
+    /// or fewer than are needed `to_fit`, workers fetch their ranges first, and then any number will do.
+    fn afford(&self, parts: &[Blocks], wished: usize, to_fit: usize) -> (usize, bool) {
+        let joins = self.fragment.joins().filter(|join| join.build.broadcast.is_none());
+        let sides = [parts].into_iter().chain(joins.map(|join| &join.build.side[..]));
+        let inputs = sides.filter(|it| !it.is_empty()).map(|it| self.estimates.scatter(it));
+        let (inputs, slots) = (Vec::from_iter(inputs), self.costs.slots());
+        let holders: usize = inputs.iter().map(|it| it.holders).sum();
+        if holders <= FEW_HOLDERS && !self.costs.has_relays() {
+            return (wished, false);
+        }
+        let routes = self.costs.routes(&inputs, wished.div_ceil(2).max(to_fit));
+        let has_many_peers = routes.iter().any(|route| route.has_many_peers);
+        let waves = if has_many_peers { FEWEST_WAVES_FROM_MANY } else { 1 };
+        let fewest = wished.div_ceil(2).min(waves * slots).max(to_fit);
+        if routes.iter().any(|route| route.fetches(fewest, self.costs)) {
+            return (wished, false);
+        }
+        let most = routes.iter().map(|route| route.most_readers).min().unwrap_or(wished);
+        // A second wave that is not full would leave most slots idle for as long as it lasts.
+        let most = if most < 2 * slots { most.min(slots) } else { most };
+        (most.max(fewest).min(wished), has_many_peers || !self.costs.has_relays())
     }
 
     /// With the buckets whose weight is mostly that of a few keys, which no cut could divide.
@@ -176,7 +188,7 @@ impl Slicer<'_> {
         }
         // A hot bucket is too much for the few workers that wrote most of it.
         let writers: BTreeSet<_> = portions.iter().map(|portion| portion.near).collect();
-        if writers.len() as u64 <= FEW_HOLDERS {
+        if writers.len() <= FEW_HOLDERS {
             portions.iter_mut().for_each(|portion| portion.near = None);
         }
         portions

@@ -10,9 +10,8 @@ use pivotwell_protocol::{BUCKETS, HotBucket, SortBoundary, SortKey};
 use super::*;
 use crate::effort::STEPS_A_CALL;
 
-/// So few workers take no relays, which list every output for each range of buckets.
 const LARGE: Capacity =
-    Capacity { workers: 16, slots: 7680, worker_memory: Bytes::mib(1 << 20), queries: 0 };
+    Capacity { workers: 240, slots: 7680, worker_memory: Bytes::mib(1 << 16), queries: 0 };
 const ROWS: u64 = 20_000_000_000;
 /// A call ends the piece of work in which its fuel runs out. The largest is to cut three slices for
 /// each slot.

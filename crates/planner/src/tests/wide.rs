@@ -9,15 +9,20 @@ use pivotwell_protocol::{
 use super::*;
 
 const WORKERS: u32 = 1000;
+const THOUSAND: Capacity = Capacity { workers: WORKERS, slots: WORKERS, ..CLUSTER };
 const LARGE: u64 = 60_000_000_000;
 
-/// Runs each slice on the next worker in turn, and notes who reads from whom.
+/// Runs each slice at its home, or else on the next worker in turn, and notes who reads from whom.
 #[derive(Default)]
 struct Traffic {
     /// For each output, its holder and its bytes.
     outputs: BTreeMap<ExchangeId, Vec<(u32, f64)>>,
+    workers: u32,
     tasks: u32,
+    /// To other workers.
     calls: usize,
+    /// The most blocks that the slices of one stage name.
+    most_named: usize,
     /// The most holders that one read has called.
     most_at_once: usize,
     connections: BTreeSet<(u32, u32)>,
@@ -40,20 +45,22 @@ pub(super) fn cut_whole(planner: &mut Planner, mut stage: Stage) -> Stage {
 impl Traffic {
     /// Joins two tables, whose scans keep these shares of their rows.
     fn of(tables: [(u64, f64); 2], join_strategy: JoinStrategy) -> Self {
-        Self::within(CLUSTER.worker_memory, tables, join_strategy)
+        Self::on(THOUSAND, tables, join_strategy)
     }
 
-    fn within(worker_memory: Bytes, tables: [(u64, f64); 2], join_strategy: JoinStrategy) -> Self {
+    fn on(capacity: Capacity, tables: [(u64, f64); 2], join_strategy: JoinStrategy) -> Self {
         let settings = Settings { adaptive: false, join_strategy, ..Settings::default() };
         let settings = Settings { join_order: JoinOrder::Written, ..settings };
-        let capacity = Capacity { workers: WORKERS, slots: WORKERS, worker_memory, queries: 0 };
         let query = star(&tables.map(|(rows, _)| ("table", rows, rows)));
-        let (mut planner, mut traffic) = (Planner::new(query, settings, capacity), Self::default());
+        let mut traffic = Self { workers: capacity.workers, ..Self::default() };
+        let mut planner = Planner::new(query, settings, capacity);
         let mut commands = VecDeque::from(planner.start());
         while let Some(command) = commands.pop_front() {
             let Command::Launch(stage) = command else { continue };
             let stage = cut_whole(&mut planner, stage);
             let exchange = stage.fragment.sink.exchange;
+            let named = stage.slices.iter().map(|it| it.slice.pieces.len()).sum();
+            traffic.most_named = traffic.most_named.max(named);
             for slice in 0..stage.slices.len() {
                 let (worker, mut bytes) = traffic.run(&stage, slice);
                 if let Source::Scan(scan) = &stage.fragment.source {
@@ -77,7 +84,9 @@ impl Traffic {
 
     /// Returns the worker, and the bytes of the slice's source.
     fn run(&mut self, stage: &Stage, slice: usize) -> (u32, f64) {
-        let (worker, slice) = (self.tasks % WORKERS, &stage.slices[slice].slice);
+        let home = stage.slices[slice].near.map(|worker| worker.0);
+        let (worker, slice) =
+            (home.unwrap_or(self.tasks % self.workers), &stage.slices[slice].slice);
         self.tasks += 1;
         for join in stage.fragment.joins() {
             let side = join.build.side.iter().filter_map(|it| it.within(&slice.buckets));
@@ -113,6 +122,7 @@ impl Traffic {
                 *self.bytes_sent.entry(holder).or_default() += size * share;
             }
         }
+        called.remove(&reader);
         self.calls += called.len();
         self.most_at_once = self.most_at_once.max(called.len());
         self.connections.extend(called.into_iter().map(|holder| (reader, holder)));
@@ -136,24 +146,59 @@ fn no_worker_sends_a_large_broadcast_more_than_a_few_times() {
     assert!(traffic.have_table.len() == 1000 && times < 5.0, "{times}");
 }
 
+impl Traffic {
+    fn most_peers(&self) -> usize {
+        let mut peers = BTreeMap::<_, usize>::new();
+        self.connections.iter().for_each(|(reader, _)| *peers.entry(reader).or_default() += 1);
+        peers.into_values().max().unwrap_or_default()
+    }
+}
+
 #[test]
 fn a_shuffle_takes_two_levels_only_if_its_blocks_would_be_tiny() {
     let tiny = Traffic::of([(LARGE, 0.001), (LARGE, 0.001)], JoinStrategy::Shuffle);
     assert!(tiny.calls < 20_000, "{}", tiny.calls);
-    let large = Traffic::of([(LARGE, 1.0), (LARGE / 3, 1.0)], JoinStrategy::Shuffle);
+    let capacity = Capacity { workers: 250, slots: 250, ..CLUSTER };
+    let large = Traffic::on(capacity, [(LARGE / 4, 1.0), (LARGE / 12, 1.0)], JoinStrategy::Shuffle);
     assert_eq!(large.outputs.len(), 3, "only the two sides and the result are written");
 }
 
 #[test]
+fn whatever_the_slots_a_shuffle_makes_few_calls_or_moves_a_mib_in_each() {
+    for (workers, slots_each) in [(64, 1), (64, 32), (144, 1), (144, 8)] {
+        let worker_memory = Bytes::mib(2900 * u64::from(slots_each));
+        let capacity = Capacity { workers, slots: workers * slots_each, worker_memory, queries: 0 };
+        let (workers, root) = (workers as usize, workers.isqrt() as usize);
+        for pair in [Bytes::kib(20), Bytes::kib(400), Bytes::mib(2), Bytes::mib(7)] {
+            let rows = pair.0 * (workers * workers) as u64 / ROW_BYTES;
+            let traffic =
+                Traffic::on(capacity, [(rows, 1.0), (rows / 2, 1.0)], JoinStrategy::Shuffle);
+            let mib = (rows * 3 / 2 * ROW_BYTES) as usize >> 20;
+            let case = format!("{workers} x {slots_each}, {pair} a pair: {} calls", traffic.calls);
+            assert!(traffic.calls <= mib.max(4 * workers * root), "{case}");
+            assert!(pair > Bytes::mib(1) || traffic.most_peers() <= 3 * root.max(12), "{case}");
+            assert!(traffic.most_named <= 64 << 10, "{case}, {} blocks", traffic.most_named);
+        }
+    }
+}
+
+#[test]
+fn a_small_side_of_a_shuffle_does_not_cost_a_call_between_every_two_workers() {
+    let traffic = Traffic::of([(LARGE, 0.02), (LARGE, 0.002)], JoinStrategy::Shuffle);
+    assert!(traffic.calls < 4 * 32_000 && traffic.most_peers() < 64, "{}", traffic.calls);
+}
+
+#[test]
 fn workers_that_cannot_afford_a_connection_to_every_other_always_take_two_levels() {
-    let tables = [(LARGE, 1.0), (LARGE / 3, 1.0)];
-    let traffic = Traffic::within(Bytes::mib(256), tables, JoinStrategy::Shuffle);
-    assert!(traffic.most_at_once <= most_peers(Bytes::mib(256)), "{}", traffic.most_at_once);
+    let (tables, worker_memory) = ([(LARGE, 1.0), (LARGE / 3, 1.0)], Bytes::mib(256));
+    let traffic =
+        Traffic::on(Capacity { worker_memory, ..THOUSAND }, tables, JoinStrategy::Shuffle);
+    assert!(traffic.most_at_once <= most_peers(worker_memory), "{}", traffic.most_at_once);
 }
 
 #[test]
 fn large_states_without_keys_are_merged_where_they_lie_and_then_by_few() {
-    for (is_bounded, expected) in [(true, [1000, 31].as_slice()), (false, &[])] {
+    for (is_bounded, expected) in [(true, [1000, 32].as_slice()), (false, &[])] {
         let mut query = star(&[("table", LARGE, LARGE)]);
         query.columns.resize(2, Column::default());
         query.exprs.push(Expr::default());
@@ -163,8 +208,7 @@ fn large_states_without_keys_are_merged_where_they_lie_and_then_by_few() {
         let aggregate = Aggregate { keys: Vec::new(), sets: None, calls };
         query.root = Relation::Aggregate { input: Box::new(query.root), aggregate };
         query.output = vec![output];
-        let capacity = Capacity { workers: WORKERS, slots: WORKERS, ..CLUSTER };
-        let mut planner = Planner::new(query, Settings::default(), capacity);
+        let mut planner = Planner::new(query, Settings::default(), THOUSAND);
         let Some(Command::Launch(scan)) = planner.start().pop() else { panic!("no scan") };
         let scan = cut_whole(&mut planner, scan);
         let (exchange, size) =

@@ -46,7 +46,7 @@ fn widths(workers: u32, slots_each: u32, rows: u64) -> Vec<usize> {
 
 #[test]
 fn one_wave_on_a_thousand_slots_has_no_slice_too_many_and_none_much_larger() {
-    let widths = widths(1000, 1, 10_000_000_000);
+    let widths = widths(1000, 1, 3_000_000_000);
     assert_eq!(widths.len(), 1000);
     assert!(widths.iter().all(|&width| width < PREFIXES as usize / 1000 * 107 / 100));
 }

@@ -275,7 +275,9 @@ impl QueryExecution {
         let stages = stages.iter().filter_map(|stage| self.ledger.stages().get(stage));
         let reads: BTreeSet<_> = stages.flat_map(|entry| &entry.reads).collect();
         let slices = reads.into_iter().flat_map(|&id| self.ledger.replaceable(id, holder));
-        for (stage, slice) in slices.collect::<BTreeSet<_>>() {
+        let slices = BTreeSet::from_iter(slices).into_iter();
+        let slices = slices.flat_map(|it| self.ledger.with_members(it, holder));
+        for (stage, slice) in Vec::from_iter(slices) {
             let entry = self.ledger.stage(stage);
             let cost = entry.usual(slice, entry.timing.busy.as_secs_f64()).unwrap_or_default();
             let account = self.stalls.account(holder);

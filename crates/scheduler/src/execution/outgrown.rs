@@ -57,6 +57,9 @@ impl QueryExecution {
 
     /// The same if the file system is full before the budget is, but only once that has lasted.
     pub(super) fn lack_space(&mut self, cx: &mut Context<'_>, attempt: &Attempt, error: Error) {
+        if self.give_up_relays(cx) {
+            return;
+        }
         let was_full = self.exclusions.note_full_disk(attempt.worker);
         let most = match self.exclusions.note_no_room(attempt, cx.now) < LONGEST_WAIT_FOR_SPACE {
             true => MAX_FAILURES,

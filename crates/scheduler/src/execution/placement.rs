@@ -173,6 +173,8 @@ impl QueryExecution {
             }
             self.ledger.assign_stripes(stage, cx.workers);
             match ready.then(|| self.choose(cx, stage)).flatten() {
+                Some(Choice::Run(slice, _))
+                    if !self.ledger.has_relayed_inputs(self.ledger.stage(stage), slice) => {}
                 Some(Choice::Run(slice, worker)) => {
                     self.dispatch(cx, stage, slice, worker, None);
                     return Placing::Done;
@@ -267,7 +269,8 @@ impl QueryExecution {
             if !is_recovery && !worker.is_idle() && worker.held_up.contains(&self.term.query) {
                 return false;
             }
-            let extra = extra.max(ahead * worker.hello.slots as usize);
+            let extra =
+                extra.max(ahead * worker.hello.slots as usize) + entry.relays_beside_slots(worker);
             worker.has_room_for(room, extra, |query| query != self.term.query && rank(query) > own)
                 || worker.lets_in(self.term.query, cx.shares)
         };
@@ -281,6 +284,9 @@ impl QueryExecution {
         let free = self.free_worker(cx, wanted, has_room, except)?;
         if let Some(slice) = lost_page {
             return Some(Choice::Run(slice, free));
+        }
+        if entry.homes.is_some() {
+            return self.choose_home(cx, entry, free, wanted, has_room);
         }
         if entry.locality.matters() {
             return entry
@@ -379,10 +385,11 @@ impl QueryExecution {
             place: planned.place_of(slice),
             home: self.ledger.stage(stage).locality.home_of(slice, cx.workers),
             own_keys: Vec::new(),
+            is_relay: planned.is_relay,
             query,
             stage,
             attempt,
-            fragment: planned.fragment.clone(),
+            fragment: self.ledger.stage(stage).fragment_for(slice),
             slice: planned.slices[slice].slice.clone(),
             build_files: Vec::new(),
             alone: self.poison.begin(attempt, &begun),

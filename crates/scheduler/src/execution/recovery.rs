@@ -238,8 +238,11 @@ impl QueryExecution {
             };
             !self.releases.has_finished(attempt.slice, *id)
                 && entry.reads.iter().any(|exchange| moved.contains_key(exchange))
-                && blocks_of(&entry.stage.fragment, &entry.stage.slices[attempt.slice].slice)
-                    .any(needs)
+                && blocks_of(
+                    &entry.fragment_for(attempt.slice),
+                    &entry.stage.slices[attempt.slice].slice,
+                )
+                .any(needs)
         });
         readers.map(|(&id, &attempt)| (id, attempt)).collect()
     }
@@ -284,8 +287,15 @@ impl QueryExecution {
         let (mut lost, mut is_whole) = (Vec::new(), true);
         for (id, outputs) in relied_on {
             let Some(entry) = self.ledger.exchanges().get(&id) else { continue };
-            if entry.unwritten > 0 {
+            let is_unwritten = entry.unwritten > 0;
+            if is_unwritten {
                 self.ledger.resume_relay(id);
+            }
+            if self.ledger.stage(stage).reads_in_parts(id) {
+                lost.extend(self.ledger.missed_by(stage, id).into_iter().map(|it| (id, it)));
+                continue;
+            }
+            if is_unwritten {
                 return false;
             }
             is_whole &= !self.ledger.has_lost(id, &outputs);

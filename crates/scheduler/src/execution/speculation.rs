@@ -76,12 +76,9 @@ impl QueryExecution {
         {
             return;
         }
-        // A running attempt may already have read an output that has since been lost. A speculative
-        // attempt could not read it.
-        let is_whole = |id| self.ledger.exchanges().get(id).is_none_or(|it| it.lost.is_empty());
         let raceable = |&(&id, it): &(&AttemptId, &Attempt)| {
             !self.releases.is_unfetched(it.slice, id)
-                && self.ledger.stage(it.stage).reads.iter().all(is_whole)
+                && self.ledger.could_read_again(it.stage, it.slice)
         };
         let length = cx.shares.length(self.term.query, cx.workers.slots());
         let mut due = self.ledger.attempts().range(self.next_to_examine..);
@@ -90,6 +87,8 @@ impl QueryExecution {
             let entry = self.ledger.stage(attempt.stage);
             let is_usable = |id, it: &Worker| self.may_use(cx, length, id, it);
             let lateness = entry.lateness(attempt, cx, is_usable);
+            let lateness = lateness
+                .filter(|_| !entry.has_its_input_at(attempt.slice, attempt.worker));
             Some((lateness.or_else(|| self.time_on_a_quiet_worker(cx, attempt))?, *attempt))
         });
         let mut late: Vec<_> = late.collect();

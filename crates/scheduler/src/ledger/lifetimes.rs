@@ -5,10 +5,22 @@ use std::time::Duration;
 
 use pivotwell_protocol::{Bytes, ExchangeId, StageId, WorkerId};
 
-use super::{Dismissed, Ledger, OutputEntry, SliceState, StageEntry};
+use super::{Dismissed, ExchangeEntry, Ledger, OutputEntry, SliceState, StageEntry};
 
 /// The holder of an output that was deleted to make room.
 pub const DROPPED: WorkerId = WorkerId(u32::MAX - 1);
+
+impl ExchangeEntry {
+    /// The output counts as lost from now on. Returns its copies, for their workers to delete.
+    pub(super) fn drop_output(&mut self, position: usize) -> Dismissed {
+        self.lost.insert(position);
+        self.unattended.insert(position);
+        let output = &mut self.outputs[position];
+        let original = (output.attempt, std::mem::replace(&mut output.holder, DROPPED));
+        let replicas = output.replica.take().into_iter().chain(output.standby.drain(..));
+        [original].into_iter().chain(replicas.map(|it| (it.attempt, it.holder))).collect()
+    }
+}
 
 impl Ledger {
     /// The stages, other than copiers, that have a slice waiting or running.
@@ -39,17 +51,14 @@ impl Ledger {
         let mut dropped = Dismissed::new();
         for id in droppable.map(|(&id, _)| id).collect::<Vec<_>>() {
             let entry = self.exchanges.entry(id).or_default();
-            for (position, output) in entry.outputs.iter_mut().enumerate() {
+            for position in 0..entry.outputs.len() {
+                let output = &entry.outputs[position];
                 let slice = &self.stages[&output.stage].slices[output.slice];
                 // A worker deletes all of an attempt's outputs together.
                 let is_alone = slice.places.as_ref().is_some_and(|places| places.len() == 1);
                 let stands = matches!(slice.state, SliceState::Committed { .. });
-                if is_alone && stands && output.rows.0 > 0 && entry.lost.insert(position) {
-                    entry.unattended.insert(position);
-                    dropped.push((output.attempt, std::mem::replace(&mut output.holder, DROPPED)));
-                    let replicas =
-                        output.replica.take().into_iter().chain(output.standby.drain(..));
-                    dropped.extend(replicas.map(|it| (it.attempt, it.holder)));
+                if is_alone && stands && output.rows.0 > 0 && !entry.lost.contains(&position) {
+                    dropped.extend(entry.drop_output(position));
                 }
             }
         }

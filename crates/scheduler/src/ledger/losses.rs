@@ -112,12 +112,20 @@ impl Ledger {
     /// The committed slices whose outputs in `exchange` are with `holder`, and can have a second source.
     pub fn replaceable(&self, exchange: ExchangeId, holder: WorkerId) -> Vec<(StageId, usize)> {
         let outputs = self.exchanges.get(&exchange).into_iter().flat_map(|entry| &entry.outputs);
-        let held = outputs.filter(|output| output.holder == holder && output.rows.0 > 0);
-        let replaceable = held.map(|it| (it.stage, it.slice)).filter(|&(stage, slice)| {
-            self.stages[&stage].stage.repeats(exchange)
-                && matches!(self.slice(stage, slice).state, SliceState::Committed { .. })
-        });
-        replaceable.collect()
+        let replaceable = outputs.filter(|output| self.is_replaceable(exchange, output, holder));
+        replaceable.map(|it| (it.stage, it.slice)).collect()
+    }
+
+    pub(super) fn is_replaceable(
+        &self,
+        exchange: ExchangeId,
+        output: &OutputEntry,
+        holder: WorkerId,
+    ) -> bool {
+        output.holder == holder
+            && output.rows.0 > 0
+            && self.stages[&output.stage].stage.repeats(exchange)
+            && matches!(self.slice(output.stage, output.slice).state, SliceState::Committed { .. })
     }
 
     /// Has a committed slice run again, while its outputs on `holder` stay as they are.

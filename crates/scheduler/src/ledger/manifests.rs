@@ -138,6 +138,15 @@ fn manifest<'a>(
             manifest.holders.push(entry.address.clone());
             manifest.holders.len() as u32 - 1
         };
+        // A relay has yet to write this one. A reader that asked for it must fail, and not pass it over.
+        if entry.address.is_empty() {
+            manifest.outputs.push(OutputLocation {
+                attempt: entry.attempt,
+                holder: u32::MAX,
+                rows: Rows(1),
+            });
+            continue;
+        }
         let holder = match entry.rows {
             Rows(0) => 0,
             _ => *numbers.entry(&entry.address).or_insert_with(number),

@@ -230,6 +230,7 @@ impl Ledger {
                 steady_marks: false,
                 owns_source: false,
                 is_relay: false,
+                routing: Default::default(),
             });
         }
         let Some(copier) = self.stages.get_mut(&id) else { return };
@@ -435,6 +436,7 @@ mod tests {
             steady_marks: false,
             owns_source: false,
             is_relay: false,
+            routing: Default::default(),
         });
         let original =
             ledger.begin(Attempt { stage, slice: 0, worker: first, started_at: Duration::ZERO });

@@ -3,7 +3,7 @@
 //! Tasks avoid the disks that fill first, and once a disk is half full, consumed exchanges are deleted.
 //! If a worker refuses a query more room all the same, the first of these remedies that applies is taken:
 //!
-//! 1. Wait for the room that is being freed.
+//! 1. Give up the relays of the queries there, and wait for the room that is being freed.
 //! 2. Suspend the newest of its user's large queries there, until the other large ones have ended.
 //! 3. Try the task on a worker that has far more room.
 //! 4. If its outputs were placed while other queries crowded the disks, drop them and place them afresh.
@@ -142,6 +142,24 @@ impl Scheduler {
         }
     }
 
+    /// Returns those of the `queries` that had any.
+    fn give_up_relays(
+        &mut self,
+        queries: &BTreeSet<QueryId>,
+        actions: &mut Vec<Action>,
+    ) -> Vec<QueryId> {
+        let mut had = Vec::new();
+        for &query in queries {
+            self.with_query(query, actions, |it, cx| {
+                had.extend(it.give_up_relays(cx).then_some(query))
+            });
+        }
+        if !had.is_empty() {
+            self.scratch.freeing_until = self.now + TIME_TO_FREE;
+        }
+        had
+    }
+
     /// `worker` has refused `query` more scratch space. That has ended the `attempt`, if one is given.
     /// Says whether one of the remedies 1 to 4 applies. If none does, the attempt is left to fail.
     pub(super) fn disk_full(
@@ -157,10 +175,13 @@ impl Scheduler {
         }
         let mut large = self.large_queries(worker);
         let queries = self.workers.get(worker).into_iter().flat_map(|it| it.scratch.used.keys());
-        self.drop_consumed_exchanges(&queries.copied().chain([query]).collect(), actions);
+        let queries = queries.copied().chain([query]).collect();
+        let had_relays = self.give_up_relays(&queries, actions).contains(&query);
+        self.drop_consumed_exchanges(&queries, actions);
         large.extend(self.is_getting_on(query).then_some(query));
 
-        let goes_on = self.scratch.waits_for_room(query, self.now)
+        let goes_on = had_relays
+            || self.scratch.waits_for_room(query, self.now)
             || large.contains(&query) && self.make_room(worker, query, large, actions);
         if let Some(attempt) = attempt.filter(|_| goes_on) {
             self.with_query(query, actions, |execution, cx| {

@@ -95,7 +95,12 @@ struct Pricing<'a> {
 impl Pricing<'_> {
     fn price(&mut self, task: &Task) -> Finished {
         let mut rows: f64 = task.slice.pieces.iter().map(|piece| self.read_piece(piece)).sum();
-        let (mut shuffled, scanned) = (rows, Rows(self.stored_rows as u64));
+        let scanned = Rows(self.stored_rows as u64);
+        // A pack shares the rows of its own machine's outputs.
+        let is_whole = |piece: &Piece| matches!(piece, Piece::Blocks(it) if it.selection == Selection::Buckets(ALL_BUCKETS));
+        let is_pack =
+            task.is_relay && self.requests.is_empty() && task.slice.pieces.iter().all(is_whole);
+        let mut shuffled = if is_pack { 0.0 } else { rows };
         let mut hot_share = self.hot_rows / rows.max(1.0);
         if let Source::Scan(scan) = &task.fragment.source {
             (rows, shuffled) = (rows * self.case.passing[scan.table.index()], 0.0);
@@ -148,7 +153,7 @@ impl Pricing<'_> {
         counts.written = Rows(rows.ceil() as u64);
         counts.shuffled = Bytes(shuffled as u64 * ROW_BYTES);
         let rows = if sink.layout == Layout::Discarded { Rows(0) } else { counts.written };
-        self.work += rows.0 as f64 * MOVE;
+        self.work = if is_pack { TASK } else { self.work + rows.0 as f64 * MOVE };
         let size_of = |rows| Size { rows: Rows(rows), bytes: Bytes(rows * ROW_BYTES) };
         let mut output =
             Output { exchange: sink.exchange, size: size_of(rows.0), ..Output::default() };

@@ -460,7 +460,7 @@ impl World {
             Ok(_) if task.stage.0 > u32::MAX / 2 => {
                 self.coverage.note("an unrepeatable output was copied")
             }
-            Ok(_) if task.stage.0 > u32::MAX / 4 => self.coverage.note("a relay ran"),
+            Ok(_) if task.is_relay => self.coverage.note("a relay ran"),
             Ok(_) if !task.own_keys.is_empty() => self.coverage.note("a task had keys of its own"),
             Ok(_)
                 if task.fragment.steps.iter().any(

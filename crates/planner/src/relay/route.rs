@@ -1,0 +1,130 @@
+//! Which way each input of a stage takes to its readers, and how many readers may call for it.
+//!
+//! Among W workers, a worker makes about √W calls for an input, unless each call moves a MiB.
+//! journal/packs-and-grids.md has the measurements.
+
+use pivotwell_protocol::{ShuffleRoute, most_peers};
+
+use crate::cost::Costs;
+
+/// Passing this much on through one more worker costs about as much as a call does.
+pub const BYTES_OF_A_CALL: f64 = 1_048_576.0;
+/// So few workers may as well all call each other.
+const FEW_WORKERS: u32 = 16;
+/// A grid would save a reader of so few holders less than the wait for one more stage.
+const FEW_HOLDERS: usize = 24;
+/// Beside a larger input, an input's calls may be so many times smaller.
+const MOST_CREDIT: f64 = 4.0;
+
+/// How an input lies.
+#[derive(Clone, Copy, Debug)]
+pub struct Scatter {
+    pub holders: usize,
+    pub bytes: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    pub by_grid: bool,
+    /// Its readers call far more workers than a grid's row and column have.
+    pub has_many_peers: bool,
+    /// With more slices than this, each worker must fetch its range once for all of them.
+    pub most_readers: usize,
+}
+
+impl Costs {
+    pub(crate) fn has_relays(&self) -> bool {
+        self.capacity.workers > FEW_WORKERS || self.shuffle_route != ShuffleRoute::Auto
+    }
+
+    /// One for each of the `inputs`, of which each of so many `readers` needs a part.
+    pub(crate) fn routes(&self, inputs: &[Scatter], readers: usize) -> Vec<Route> {
+        let side = f64::from(self.capacity.workers.max(1)).sqrt().ceil() as usize;
+        let routes = self.routes_beyond(FEW_HOLDERS.max(2 * side), side, inputs, readers);
+        // The stage waits for the grid anyway, so other inputs may as well keep to its connections.
+        match routes.iter().any(|route| route.by_grid) {
+            true => self.routes_beyond(side, side, inputs, readers),
+            false => routes,
+        }
+    }
+
+    /// Each worker may call a `few` holders, however little they have. The grid has rows of `side` workers.
+    fn routes_beyond(
+        &self,
+        few: usize,
+        side: usize,
+        inputs: &[Scatter],
+        readers: usize,
+    ) -> Vec<Route> {
+        let workers = self.capacity.workers.max(1) as usize;
+        let mean = inputs.iter().map(|it| it.bytes).sum::<f64>() / inputs.len() as f64;
+        let most_readers = |sources: usize, bytes: f64| {
+            let rounds = if sources <= few { (side / sources.max(1)).max(1) } else { 0 };
+            (rounds * workers).max((bytes / BYTES_OF_A_CALL) as usize / sources.max(1))
+        };
+        let route = |&Scatter { holders, bytes }: &Scatter| {
+            let direct = most_readers(holders, mean.clamp(bytes, MOST_CREDIT * bytes));
+            let by_grid = match self.shuffle_route {
+                ShuffleRoute::Grid => true,
+                ShuffleRoute::Direct | ShuffleRoute::Fetch if readers > 1 => false,
+                _ => {
+                    self.capacity.workers > FEW_WORKERS
+                        && (direct < readers.min(workers)
+                            || holders > most_peers(self.capacity.worker_memory))
+                }
+            };
+            // The grid's rows make up to as many calls as its columns.
+            Route {
+                by_grid,
+                has_many_peers: !by_grid && holders > few,
+                most_readers: if by_grid {
+                    most_readers(side, mean.max(bytes) / 2.0)
+                } else {
+                    direct
+                },
+            }
+        };
+        inputs.iter().map(route).collect()
+    }
+}
+
+impl Route {
+    /// Whether each worker fetches its range once for all of its slices, if there are so many in all.
+    pub fn fetches(&self, readers: usize, costs: &Costs) -> bool {
+        match costs.shuffle_route {
+            ShuffleRoute::Direct => false,
+            ShuffleRoute::Fetch => readers > 1,
+            ShuffleRoute::Auto | ShuffleRoute::Grid => {
+                costs.has_relays() && readers > self.most_readers
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pivotwell_protocol::{Bytes, Settings};
+
+    use super::*;
+    use crate::Capacity;
+
+    /// Whether each input goes through the grid, if a pair of 256 workers has so many MiB of it.
+    fn by_grid<const N: usize>(pairs: [f64; N]) -> Vec<bool> {
+        let worker_memory = Bytes::mib(4096);
+        let capacity = Capacity { workers: 256, slots: 8192, worker_memory, queries: 0 };
+        let inputs =
+            pairs.map(|mib| Scatter { holders: 256, bytes: mib * 65_536.0 * BYTES_OF_A_CALL });
+        Costs::new(capacity, &Settings::default())
+            .routes(&inputs, 8192)
+            .iter()
+            .map(|route| route.by_grid)
+            .collect()
+    }
+
+    #[test]
+    fn an_input_goes_directly_if_the_calls_of_its_stage_move_a_mib_on_average() {
+        assert_eq!([by_grid([0.9]), by_grid([1.0])], [[true], [false]]);
+        assert_eq!([by_grid([1.2, 0.5]), by_grid([1.5, 0.5])], [[false, true], [false, false]]);
+        assert_eq!(by_grid([100.0, 0.1]), [false, true]);
+    }
+}

@@ -1,0 +1,126 @@
+//! Runs the slices of relays, and of their readers, at their homes.
+//!
+//! A home decides only how many bytes and calls a shuffle takes. A slice leaves it if that worker is gone
+//! or unwanted, or if an idle worker of its team would gain more than the move costs.
+
+use std::time::Duration;
+
+use pivotwell_planner::{Homes, Tie};
+use pivotwell_protocol::WorkerId;
+use pivotwell_protocol::profile::DiscardReason;
+
+use super::QueryExecution;
+use crate::context::Context;
+use crate::journal::Entry;
+use crate::ledger::StageEntry;
+use crate::locality::Choice;
+use crate::workers::Worker;
+
+/// A worker that has just gained room is nearly always among so many of the least loaded.
+const LEAST_LOADED: usize = 8;
+/// A shorter slice would be begun at its home before another worker had made its calls.
+const SHORTEST_TO_MOVE: Duration = Duration::from_millis(20);
+/// In nanoseconds. A slice that computes for longer than this on each byte is less work to send than to run.
+const SENDING_A_BYTE: f64 = 2.0;
+/// One relay may wait for its replies beside so many slots, so that sending overlaps computing.
+const SLOTS_FOR_A_RELAY: u32 = 4;
+
+impl StageEntry {
+    /// How many of its tasks `worker` may be sent beyond its slots.
+    pub(super) fn relays_beside_slots(&self, worker: &Worker) -> usize {
+        let is_relay = self.stage.is_relay && self.homes.is_some();
+        if is_relay { 1 + (worker.hello.slots / SLOTS_FOR_A_RELAY) as usize } else { 0 }
+    }
+
+    /// Whether a second attempt would only ask the first one's worker for its input.
+    pub(super) fn has_its_input_at(&self, slice: usize, worker: WorkerId) -> bool {
+        let is_tied = self.tie() == Some(Tie::Input);
+        is_tied && self.stage.slices[slice].near == Some(worker) && !self.is_worth_moving()
+    }
+
+    fn is_worth_moving(&self) -> bool {
+        let (busy, commits) = (self.timing.busy, self.timing.commits);
+        let saves_work = match self.tie() {
+            Some(Tie::Input) => {
+                let bytes = self.timing.shuffled.0 as f64;
+                bytes > 0.0 && busy.as_nanos() as f64 > SENDING_A_BYTE * bytes
+            }
+            Some(Tie::Output) => false,
+            Some(Tie::None) | None => true,
+        };
+        saves_work && commits > 0 && busy >= SHORTEST_TO_MOVE * commits
+    }
+}
+
+impl QueryExecution {
+    /// For a stage that has homes. `free` is the worker that would be chosen if it had none.
+    pub(super) fn choose_home(
+        &self,
+        cx: &Context<'_>,
+        entry: &StageEntry,
+        free: WorkerId,
+        wanted: impl Fn(WorkerId, &Worker) -> bool,
+        has_room: impl Fn(&Worker) -> bool,
+    ) -> Option<Choice> {
+        let (index, Homes { teams, .. }) =
+            (entry.homes.as_ref()?, entry.stage.routing.homes.as_ref()?);
+        let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
+        let usable = |id| cx.workers.get(id).filter(|it| it.takes_work() && wanted(id, it));
+        let at_home = |(id, worker): (WorkerId, &Worker)| {
+            let slice = *index.waiting_at(id)?.first()?;
+            (has_room(worker) && wanted(id, worker) && is_ready(&slice))
+                .then_some(Choice::Run(slice, id))
+        };
+        if let Some(choice) = cx.workers.by_load().take(LEAST_LOADED).find_map(at_home) {
+            return Some(choice);
+        }
+        let team = |home| index.team_of(home).into_iter().flat_map(|team| &teams[team]).copied();
+        let mut behind = Vec::new();
+        for (home, waiting) in index.waiting() {
+            match usable(home) {
+                Some(worker) if has_room(worker) => {
+                    if let Some(choice) = at_home((home, worker)) {
+                        return Some(choice);
+                    }
+                }
+                Some(_) => behind.push((waiting.len(), home)),
+                None => {
+                    let Some(slice) = waiting.iter().copied().find(is_ready) else { continue };
+                    let able = team(home)
+                        .filter_map(|id| Some((id, usable(id).filter(|it| has_room(it))?)));
+                    let least_loaded = able.min_by_key(|(_, worker)| worker.running.len());
+                    return Some(Choice::Run(slice, least_loaded.map_or(free, |it| it.0)));
+                }
+            }
+        }
+        if !entry.is_worth_moving() || !cx.workers.get(free)?.is_idle() {
+            return None;
+        }
+        let is_spare = |&id: &WorkerId| {
+            index.waiting_at(id).is_none()
+                && usable(id).is_some_and(|it| it.is_idle() && has_room(it))
+        };
+        behind.sort_unstable_by(|a, b| b.cmp(a));
+        behind.into_iter().find_map(|(_, home)| {
+            let slice = index.waiting_at(home)?.first().copied().filter(is_ready)?;
+            let outsider = || Some(free).filter(|&id| index.team_of(id).is_none() && is_spare(&id));
+            Some(Choice::Run(slice, team(home).find(is_spare).or_else(outsider)?))
+        })
+    }
+
+    /// Makes room on the disks by reading all shuffles from their writers. Says whether any had relays.
+    pub fn give_up_relays(&mut self, cx: &mut Context<'_>) -> bool {
+        let has_any = self.ledger.relayed_stages().next().is_some() && !self.state.has_ended();
+        if has_any {
+            self.enter(cx, &Entry::Bypassed);
+        }
+        has_any
+    }
+
+    pub(super) fn bypass_relays(&mut self, cx: &mut Context<'_>) {
+        for stage in Vec::from_iter(self.ledger.relayed_stages()) {
+            let dismissed = self.ledger.bypass_relays(stage);
+            self.dismiss(cx, dismissed, DiscardReason::Pivot);
+        }
+    }
+}
