@@ -121,9 +121,9 @@ impl Planner {
         let lots = lots_of(parts, &self.estimates, &grid);
         let division = deal(&grid, &WHOLE, std::slice::from_ref(&lots), 1);
         let steps = vec![Step::Apply(Operator::PartialAggregate(aggregate.clone()))];
-        let mut levels = Levels { planner: self, grid: &grid, lots, columns, keys, steps };
-        levels.at_holders();
-        levels.along_rows(&division.of_columns);
+        let mut levels = Levels { grid: &grid, lots, columns, keys, steps };
+        levels.at_holders(self);
+        levels.along_rows(self, &division.of_columns);
         *only = PlannedSlice { rows: only.rows, ..slice_of(levels.parts(), ALL_BUCKETS) };
         true
     }
@@ -139,7 +139,9 @@ impl Planner {
             let grid = Grid::new(&self.estimates, side.iter(), capacity.workers as usize);
             let lots = lots_of(side, &self.estimates, &grid);
             let division = deal(&grid, &WHOLE, std::slice::from_ref(&lots), 1);
-            *side = self.carry(input, lots, (&grid, &division), (true, false), forced);
+            let mut levels = self.pack(input, lots, &grid, 1, forced);
+            levels.along_rows(self, &division.of_columns);
+            *side = levels.parts();
         }
     }
 

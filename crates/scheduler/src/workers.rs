@@ -38,8 +38,9 @@ const MOST_EXTRA_TASKS: usize = 16;
 const MOST_NEWCOMERS: usize = 4;
 const BEATS_UNTIL_QUIET: u32 = 3;
 const READMITTED_FOR: Duration = Duration::from_secs(30);
-/// A holder that has lately sent this many times the mean is busy, and so not called slow.
-const BUSY_FACTOR: f64 = 2.5;
+/// A holder that has lately sent this share of the mean is busy, and so not called slow. Where all links are
+/// full, some holder is always last, and a second source would only add to the load.
+const BUSY_FACTOR: f64 = 0.5;
 /// In a cluster that has lost none lately, each worker is expected to last this long.
 const USUAL_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The share of a worker's scratch space beyond which the scheduler minds it.

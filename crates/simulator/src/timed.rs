@@ -64,6 +64,7 @@ pub struct Ended {
 pub struct Cluster {
     pub setup: Setup,
     pub hardware: Hardware,
+    pub settings: Settings,
     /// The kinds of query of the peak hour, with their weights.
     pub mix: &'static [(Kind, u32)],
     /// The real time that the scheduler has taken, and the tasks that it has sent.
@@ -101,6 +102,7 @@ impl Cluster {
         let mut cluster = Self {
             setup,
             hardware,
+            settings: Settings::default(),
             mix: &PEAK_HOUR,
             scheduling: Duration::ZERO,
             tasks: 0,
@@ -164,7 +166,7 @@ impl Cluster {
         let Some(capacity) = self.scheduler.capacity() else { return };
         let (query, (case, asked)) =
             (self.next_query.advance(), self.tables.draw(kind, &mut self.random));
-        let planner = Box::new(Planner::new(asked, Settings::default(), capacity));
+        let planner = Box::new(Planner::new(asked, self.settings.clone(), capacity));
         let (user, program) = (format!("user {}", query.0 % self.users), Default::default());
         self.events.push(Event::Submitted { query, user, planner, program, recoverable: false });
         self.cases.insert(query, (case, self.now));

@@ -11,6 +11,7 @@ use super::grid::{Grid, Parcel};
 use super::lots::{Load, Lot, Placed};
 use super::route::BYTES_OF_A_CALL;
 use super::{Homes, Routing, Tie, slice_of};
+use crate::cost::Costs;
 use crate::planner::Planner;
 use crate::slicing::divide;
 use crate::stage::PlannedSlice;
@@ -27,7 +28,6 @@ const MOST_SELECTIONS_NAMED: usize = 256;
 
 /// One input on its way. Each level leaves `lots` as the next must read them.
 pub struct Levels<'a> {
-    pub planner: &'a mut Planner,
     pub grid: &'a Grid,
     pub lots: Vec<Lot>,
     pub columns: Vec<ColumnId>,
@@ -45,7 +45,7 @@ struct Cell {
 impl Levels<'_> {
     /// Has each holder gather its own outputs, in the lots that are `chosen`. That copies no rows, and
     /// a later relay can name the packs of many holders by one range of positions.
-    pub fn pack(&mut self, chosen: impl Fn(&Lot) -> bool) {
+    pub fn pack(&mut self, planner: &mut Planner, chosen: impl Fn(&Lot) -> bool) {
         for index in 0..self.lots.len() {
             let lot = &self.lots[index];
             // Which share a row is in depends on the columns of its output, and a pack may have fewer.
@@ -55,7 +55,7 @@ impl Levels<'_> {
             }
             // Its readers select from a pack as they would from the outputs.
             let layouts =
-                lot.outputs.iter().map(|it| &self.planner.estimates.exchange(it.exchange).layout);
+                lot.outputs.iter().map(|it| &planner.estimates.exchange(it.exchange).layout);
             let is_whole = lot.selections == [Selection::Buckets(ALL_BUCKETS)];
             let layout = Layout::Hashed(self.keys.clone());
             if !is_whole && layouts.into_iter().any(|own| *own != layout) {
@@ -70,32 +70,32 @@ impl Levels<'_> {
                     cells.push(Cell { load, place: own[0].place });
                 }
             }
-            let exchange = self.launch(&cells, Tie::Input, self.grid.teams_by_row());
+            let exchange = self.launch(planner, &cells, Tie::Input, self.grid.teams_by_row());
             self.lots[index].outputs = placed(&cells, exchange, 0, 1.0);
         }
     }
 
     /// Has each holder apply the steps to all that it has.
-    pub fn at_holders(&mut self) {
+    pub fn at_holders(&mut self, planner: &mut Planner) {
         let all = [Parcel { range: ALL_BUCKETS, place: 0 }];
         let places = Vec::from_iter((0..self.grid.len()).map(|place| (place, place..place + 1)));
-        self.level(&all, |_| places.clone(), Tie::Input, self.grid.teams_by_row());
+        self.level(planner, &all, |_| places.clone(), Tie::Input, self.grid.teams_by_row());
     }
 
     /// Has each row bring each parcel together, on its worker in the parcel's column.
-    pub fn along_rows(&mut self, of_columns: &[Parcel]) {
+    pub fn along_rows(&mut self, planner: &mut Planner, of_columns: &[Parcel]) {
         let grid = self.grid;
         let homes = |parcel: &Parcel| {
             grid.rows().map(|row| (grid.crossing(&row, parcel.place), row)).collect()
         };
-        self.level(of_columns, homes, Tie::None, grid.teams_by_row());
+        self.level(planner, of_columns, homes, Tie::None, grid.teams_by_row());
     }
 
     /// Has each worker bring its own parcels together, from wherever they are.
-    pub fn fetch(&mut self, of_workers: &[Parcel]) {
+    pub fn fetch(&mut self, planner: &mut Planner, of_workers: &[Parcel]) {
         let all = 0..self.grid.len();
         let homes = |parcel: &Parcel| vec![(parcel.place, all.clone())];
-        self.level(of_workers, homes, Tie::Output, self.grid.teams_by_column());
+        self.level(planner, of_workers, homes, Tie::Output, self.grid.teams_by_column());
     }
 
     /// After a level other than packs, these are disjoint and in the order of their buckets.
@@ -108,6 +108,7 @@ impl Levels<'_> {
     /// For each parcel, `homes` lists who relays it, and for the holders at which places.
     fn level(
         &mut self,
+        planner: &mut Planner,
         parcels: &[Parcel],
         homes: impl Fn(&Parcel) -> Vec<(usize, Range<usize>)>,
         tie: Tie,
@@ -119,7 +120,7 @@ impl Levels<'_> {
             let lots = Vec::from_iter(lots.filter(|(_, selections)| !selections.is_empty()));
             let first = cells.len();
             for (place, sources) in homes(parcel) {
-                cells.extend(self.cells(&lots, sources, place));
+                cells.extend(self.cells(&planner.costs, &lots, sources, place));
             }
             made.push((&parcel.range, first..cells.len()));
         }
@@ -127,7 +128,7 @@ impl Levels<'_> {
         if made.is_empty() {
             return self.lots.clear();
         }
-        let exchange = self.launch(&cells, tie, teams);
+        let exchange = self.launch(planner, &cells, tie, teams);
         let lot = |(range, own): (&BucketRange, Range<usize>)| Lot {
             selections: vec![Selection::Buckets(range.clone())],
             outputs: placed(&cells[own.clone()], exchange, own.start, range.share_of(&ALL_BUCKETS)),
@@ -139,6 +140,7 @@ impl Levels<'_> {
     /// called by one of them, and neighbours begin with different holders.
     fn cells(
         &self,
+        costs: &Costs,
         lots: &[(&Lot, Vec<Selection>)],
         sources: Range<usize>,
         place: usize,
@@ -149,8 +151,7 @@ impl Levels<'_> {
             Cell { load, place }
         };
         let whole = cell(sources.clone());
-        let slots =
-            self.planner.costs.slots() / self.planner.costs.capacity.workers.max(1) as usize;
+        let slots = costs.slots() / costs.capacity.workers.max(1) as usize;
         let by_size = |size: f64| (whole.load.bytes / size) as usize;
         let count = by_size(BYTES_OF_A_RELAY.end).min(sources.len() / FEWEST_HOLDERS);
         let count = count.max(by_size(BYTES_OF_A_RELAY.start).min(slots));
@@ -166,19 +167,24 @@ impl Levels<'_> {
         cells
     }
 
-    fn launch(&mut self, cells: &[Cell], tie: Tie, teams: Arc<[Vec<WorkerId>]>) -> ExchangeId {
+    fn launch(
+        &self,
+        planner: &mut Planner,
+        cells: &[Cell],
+        tie: Tie,
+        teams: Arc<[Vec<WorkerId>]>,
+    ) -> ExchangeId {
         let slices = cells.iter().map(|Cell { load, place }| PlannedSlice {
             near: Some(self.grid.worker(*place)),
             rows: load.bytes,
             ..slice_of(load.blocks.clone(), ALL_BUCKETS)
         });
         // The planner is told of no relay's outputs.
-        let is_relayed =
-            |it: &&Blocks| self.planner.estimates.exchange(it.exchange).outputs.is_empty();
+        let is_relayed = |it: &&Blocks| planner.estimates.exchange(it.exchange).outputs.is_empty();
         let inputs =
             cells.iter().map(|it| it.load.blocks.iter().filter(is_relayed).cloned().collect());
         let homes = Some(Homes { inputs: inputs.collect(), teams, tie });
-        self.planner.hand_over_relay(
+        planner.hand_over_relay(
             slices.collect(),
             self.steps.clone(),
             [self.columns.clone(), self.columns.clone()],

@@ -131,16 +131,30 @@ impl Planner {
         let mut bypass = Bypass { slices, builds: Vec::new() };
         let mut awaited = vec![Vec::new(); stage.slices.len()];
         let (mut fetched, mut has_many_peers) = (0.0, false);
+        let mut carried = Vec::new();
         for (index, (input, lots)) in inputs.into_iter().zip(lots).enumerate() {
-            let way @ (by_grid, fetches) = ways[index];
+            let (by_grid, fetches) = ways[index];
             fetched += if fetches { scatter[index].bytes } else { -scatter[index].bytes };
-            if !by_grid && !fetches {
+            if by_grid || fetches {
+                let parcels = if by_grid { &division.of_columns } else { &division.of_workers };
+                carried.push((
+                    input.join,
+                    self.pack(input, lots, &grid, parcels.len(), forced),
+                    ways[index],
+                ));
+            } else {
                 has_many_peers |= routes[index].has_many_peers;
-                continue;
             }
-            let join = input.join;
-            let parts = self.carry(input, lots, (&grid, &division), way, forced);
-            read_from(stage, join, parts, &mut bypass, &mut awaited);
+        }
+        // Relays run in the order of their launch. All workers wait for each pack, and for each row.
+        for (_, levels, _) in carried.iter_mut().filter(|(.., (by_grid, _))| *by_grid) {
+            levels.along_rows(self, &division.of_columns);
+        }
+        for (join, mut levels, (_, fetches)) in carried {
+            if fetches {
+                levels.fetch(self, &division.of_workers);
+            }
+            read_from(stage, join, levels.parts(), &mut bypass, &mut awaited);
         }
         stage.routing.bypass = Some(bypass);
         if may_have_homes && (!has_many_peers || ways.iter().any(|way| way.1)) {
@@ -165,32 +179,25 @@ impl Planner {
         };
         let joins = stage.fragment.joins().filter(|join| join.build.broadcast.is_none());
         let builds = joins.map(|it| (Some(it.id), &it.build.side[..], &it.build.columns[..]));
-        let inputs = source.into_iter().chain(builds);
+        // The source comes last, so that its first parcels are joined while the others arrive.
+        let inputs = builds.chain(source);
         inputs.filter_map(|input| Input::new(&self.estimates, input, ranges)).collect()
     }
 
-    /// Launches the relays of one input, and returns the outputs of the last.
-    pub(super) fn carry(
+    /// Launches the packs of an input that is to be cut into so many `parcels`, if it needs any.
+    pub(super) fn pack<'a>(
         &mut self,
         Input { columns, keys, .. }: Input,
         lots: Vec<Lot>,
-        (grid, division): (&Grid, &Division),
-        (by_grid, fetches): (bool, bool),
+        grid: &'a Grid,
+        parcels: usize,
         forced: Option<Forced>,
-    ) -> Vec<Blocks> {
-        let parcels = if by_grid { &division.of_columns } else { &division.of_workers };
-        let is_long = |lot: &Lot| {
-            lot.outputs.len() * parcels.len().max(lot.selections.len()) > MOST_BLOCKS_NAMED
-        };
-        let mut levels = Levels { planner: self, grid, lots, columns, keys, steps: Vec::new() };
-        levels.pack(|lot| forced.map_or_else(|| is_long(lot), |it| it.packs));
-        if by_grid {
-            levels.along_rows(&division.of_columns);
-        }
-        if fetches {
-            levels.fetch(&division.of_workers);
-        }
-        levels.parts()
+    ) -> Levels<'a> {
+        let is_long =
+            |lot: &Lot| lot.outputs.len() * parcels.max(lot.selections.len()) > MOST_BLOCKS_NAMED;
+        let mut levels = Levels { grid, lots, columns, keys, steps: Vec::new() };
+        levels.pack(self, |lot| forced.map_or_else(|| is_long(lot), |it| it.packs));
+        levels
     }
 }
 

@@ -286,7 +286,9 @@ impl QueryExecution {
             return Some(Choice::Run(slice, free));
         }
         if entry.homes.is_some() {
-            return self.choose_home(cx, entry, free, wanted, has_room);
+            return self
+                .choose_home(cx, entry, free, is_usable, has_room)
+                .or(Some(Choice::AwaitHolder));
         }
         if entry.locality.matters() {
             return entry

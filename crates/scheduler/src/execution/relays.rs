@@ -12,7 +12,7 @@ use pivotwell_protocol::profile::DiscardReason;
 use super::QueryExecution;
 use crate::context::Context;
 use crate::journal::Entry;
-use crate::ledger::StageEntry;
+use crate::ledger::{Attempt, StageEntry};
 use crate::locality::Choice;
 use crate::workers::Worker;
 
@@ -21,7 +21,10 @@ const LEAST_LOADED: usize = 8;
 /// A shorter slice would be begun at its home before another worker had made its calls.
 const SHORTEST_TO_MOVE: Duration = Duration::from_millis(20);
 /// In nanoseconds. A slice that computes for longer than this on each byte is less work to send than to run.
-const SENDING_A_BYTE: f64 = 2.0;
+const SENDING_A_BYTE: f64 = 4.0;
+/// A slice that is tied to its home is raced once it has so many usual times left, and so many seconds.
+const HOPELESS_FACTOR: f64 = 4.0;
+const SHORTEST_HOPELESS: f64 = 0.5;
 /// One relay may wait for its replies beside so many slots, so that sending overlaps computing.
 const SLOTS_FOR_A_RELAY: u32 = 4;
 
@@ -32,10 +35,19 @@ impl StageEntry {
         if is_relay { 1 + (worker.hello.slots / SLOTS_FOR_A_RELAY) as usize } else { 0 }
     }
 
-    /// Whether a second attempt would only ask the first one's worker for its input.
-    pub(super) fn has_its_input_at(&self, slice: usize, worker: WorkerId) -> bool {
-        let is_tied = self.tie() == Some(Tie::Input);
-        is_tied && self.stage.slices[slice].near == Some(worker) && !self.is_worth_moving()
+    /// Whether a second attempt at a slice that has so many seconds `left` is worth the bytes that it would
+    /// have the slice's home send or receive.
+    pub(super) fn may_leave_home(
+        &self,
+        Attempt { slice, worker, .. }: &Attempt,
+        left: f64,
+    ) -> bool {
+        let usual = self.usual(*slice, self.timing.took.as_secs_f64()).unwrap_or_default();
+        let is_hopeless =
+            left > (HOPELESS_FACTOR * usual).max(SHORTEST_HOPELESS) && !self.is_pack();
+        matches!(self.tie(), None | Some(Tie::None))
+            || self.stage.slices[*slice].near != Some(*worker)
+            || is_hopeless
     }
 
     fn is_worth_moving(&self) -> bool {
@@ -59,11 +71,15 @@ impl QueryExecution {
         cx: &Context<'_>,
         entry: &StageEntry,
         free: WorkerId,
-        wanted: impl Fn(WorkerId, &Worker) -> bool,
+        is_usable: impl Fn(WorkerId, &Worker) -> bool,
         has_room: impl Fn(&Worker) -> bool,
     ) -> Option<Choice> {
         let (index, Homes { teams, .. }) =
             (entry.homes.as_ref()?, entry.stage.routing.homes.as_ref()?);
+        // However slow a holder is, its pack takes no time there.
+        let wanted = |id, it: &Worker| {
+            is_usable(id, it) && (entry.is_pack() || self.exclusions.favours(id, cx.now))
+        };
         let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
         let usable = |id| cx.workers.get(id).filter(|it| it.takes_work() && wanted(id, it));
         let at_home = |(id, worker): (WorkerId, &Worker)| {
@@ -74,6 +90,17 @@ impl QueryExecution {
         if let Some(choice) = cx.workers.by_load().take(LEAST_LOADED).find_map(at_home) {
             return Some(choice);
         }
+        let helps = |id| {
+            let suits = |it: &&Worker| {
+                has_room(it)
+                    && entry.suits(
+                        it,
+                        entry.waiting.first().map_or(0, |&it| it),
+                        cx.workers.slots(),
+                    )
+            };
+            usable(id).filter(suits)
+        };
         let team = |home| index.team_of(home).into_iter().flat_map(|team| &teams[team]).copied();
         let mut behind = Vec::new();
         for (home, waiting) in index.waiting() {
@@ -86,8 +113,7 @@ impl QueryExecution {
                 Some(_) => behind.push((waiting.len(), home)),
                 None => {
                     let Some(slice) = waiting.iter().copied().find(is_ready) else { continue };
-                    let able = team(home)
-                        .filter_map(|id| Some((id, usable(id).filter(|it| has_room(it))?)));
+                    let able = team(home).filter_map(|id| Some((id, helps(id)?)));
                     let least_loaded = able.min_by_key(|(_, worker)| worker.running.len());
                     return Some(Choice::Run(slice, least_loaded.map_or(free, |it| it.0)));
                 }
@@ -97,8 +123,7 @@ impl QueryExecution {
             return None;
         }
         let is_spare = |&id: &WorkerId| {
-            index.waiting_at(id).is_none()
-                && usable(id).is_some_and(|it| it.is_idle() && has_room(it))
+            index.waiting_at(id).is_none() && helps(id).is_some_and(Worker::is_idle)
         };
         behind.sort_unstable_by(|a, b| b.cmp(a));
         behind.into_iter().find_map(|(_, home)| {

@@ -87,8 +87,7 @@ impl QueryExecution {
             let entry = self.ledger.stage(attempt.stage);
             let is_usable = |id, it: &Worker| self.may_use(cx, length, id, it);
             let lateness = entry.lateness(attempt, cx, is_usable);
-            let lateness = lateness
-                .filter(|_| !entry.has_its_input_at(attempt.slice, attempt.worker));
+            let lateness = lateness.filter(|&left| entry.may_leave_home(attempt, left));
             Some((lateness.or_else(|| self.time_on_a_quiet_worker(cx, attempt))?, *attempt))
         });
         let mut late: Vec<_> = late.collect();

@@ -45,6 +45,12 @@ impl StageEntry {
         self.stage.routing.homes.as_ref().map(|homes| homes.tie)
     }
 
+    pub fn is_pack(&self) -> bool {
+        self.stage.is_relay
+            && self.tie() == Some(Tie::Input)
+            && self.stage.fragment.steps.is_empty()
+    }
+
     /// To be called when its homes or its fragment have changed.
     pub(super) fn index_homes(&mut self) {
         self.homes = HomeIndex::of(&self.stage, &self.waiting);
@@ -161,9 +167,8 @@ impl Ledger {
         holder: WorkerId,
     ) -> Vec<(StageId, usize)> {
         let entry = &self.stages[&stage];
-        let is_pack = entry.stage.is_relay && entry.tie() == Some(Tie::Input);
         let mut all = Vec::new();
-        for piece in entry.stage.slices[slice].slice.pieces.iter().filter(|_| is_pack) {
+        for piece in entry.stage.slices[slice].slice.pieces.iter().filter(|_| entry.is_pack()) {
             let Piece::Blocks(Blocks { exchange, outputs, .. }) = piece else { continue };
             let members =
                 &self.exchanges[exchange].outputs[outputs.start as usize..outputs.end as usize];

@@ -7,6 +7,7 @@ use pivotwell_simulator::timed::Cluster;
 use rayon::prelude::*;
 
 /// A slowdown is over the query's time alone, or over this if that is more.
+#[allow(dead_code, reason = "not every example has slowdowns")]
 pub const FLOOR: Duration = Duration::from_millis(100);
 
 pub type Figures = BTreeMap<String, Vec<f64>>;

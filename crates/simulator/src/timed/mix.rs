@@ -7,8 +7,8 @@ use pivotwell_planner::query::{
     Column, Equality, JoinType, ListedFile, Query, Relation, Table, TableSnapshot,
 };
 use pivotwell_protocol::{
-    Aggregate, AttemptId, Bytes, ColumnId, DiskId, File, FileId, Holder, Piece, Rows, Stored,
-    Stripe, TableId,
+    Aggregate, AttemptId, BucketRange, Bytes, ColumnId, DiskId, File, FileId, Holder, Piece, Rows,
+    Stored, Stripe, TableId,
 };
 use rand::RngExt;
 
@@ -74,12 +74,21 @@ pub struct Case {
     first_hot_file: Option<u64>,
     /// How many rows of each attempt's output have the hot key.
     pub hot_rows: BTreeMap<AttemptId, Rows>,
+    /// The buckets of each relay's output.
+    pub spans: BTreeMap<AttemptId, BucketRange>,
 }
 
 impl Case {
     fn new(kind: Kind, passing: Vec<f64>, query: &Query) -> Self {
         let domains = query.columns.iter().filter_map(|column| column.distinct).collect();
-        Self { kind, passing, domains, first_hot_file: None, hot_rows: BTreeMap::new() }
+        Self {
+            kind,
+            passing,
+            domains,
+            first_hot_file: None,
+            hot_rows: BTreeMap::new(),
+            spans: BTreeMap::new(),
+        }
     }
 
     /// The share of the rows in these pieces of `table` that have the hot key.

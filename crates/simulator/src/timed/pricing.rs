@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, BUCKET_BITS, Blocks, BroadcastId, Bytes, Counts, ExchangeId, FileRows, Finished,
-    HotBucket, JoinCounts, JoinId, Layout, Manifest, Moves, Operator, Output, Piece, Rows,
-    Selection, Size, Source, Step, Task,
+    ALL_BUCKETS, BUCKET_BITS, Blocks, BroadcastId, BucketRange, Bytes, Counts, ExchangeId,
+    FileRows, Finished, HotBucket, JoinCounts, JoinId, Layout, Manifest, Moves, Operator, Output,
+    Piece, Rows, Selection, Size, Source, Step, Task,
 };
 
 use super::Hardware;
@@ -97,9 +97,13 @@ impl Pricing<'_> {
         let mut rows: f64 = task.slice.pieces.iter().map(|piece| self.read_piece(piece)).sum();
         let scanned = Rows(self.stored_rows as u64);
         // A pack shares the rows of its own machine's outputs.
-        let is_whole = |piece: &Piece| matches!(piece, Piece::Blocks(it) if it.selection == Selection::Buckets(ALL_BUCKETS));
-        let is_pack =
-            task.is_relay && self.requests.is_empty() && task.slice.pieces.iter().all(is_whole);
+        let spans = task.slice.pieces.iter().filter_map(|piece| match piece {
+            Piece::Blocks(blocks) if task.is_relay => Some(blocks.selection.buckets().prefixes),
+            _ => None,
+        });
+        let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let is_pack = span == Some(ALL_BUCKETS.prefixes) && self.requests.is_empty();
+        self.case.spans.extend(span.map(|prefixes| (task.attempt, BucketRange { prefixes })));
         let mut shuffled = if is_pack { 0.0 } else { rows };
         let mut hot_share = self.hot_rows / rows.max(1.0);
         if let Source::Scan(scan) = &task.fragment.source {
@@ -153,7 +157,7 @@ impl Pricing<'_> {
         counts.written = Rows(rows.ceil() as u64);
         counts.shuffled = Bytes(shuffled as u64 * ROW_BYTES);
         let rows = if sink.layout == Layout::Discarded { Rows(0) } else { counts.written };
-        self.work = if is_pack { TASK } else { self.work + rows.0 as f64 * MOVE };
+        self.work = if is_pack { 0.0 } else { self.work + rows.0 as f64 * MOVE };
         let size_of = |rows| Size { rows: Rows(rows), bytes: Bytes(rows * ROW_BYTES) };
         let mut output =
             Output { exchange: sink.exchange, size: size_of(rows.0), ..Output::default() };
@@ -218,7 +222,8 @@ impl Pricing<'_> {
         let outputs = manifest.locate(&blocks.outputs).unwrap_or_default();
         for output in outputs.iter().filter(|output| output.rows.0 > 0) {
             let hot = self.case.hot_rows.get(&output.attempt).map_or(0.0, |rows| rows.0 as f64);
-            let even = (output.rows.0 as f64 - hot) * buckets.share_of(&ALL_BUCKETS);
+            let span = self.case.spans.get(&output.attempt).unwrap_or(&ALL_BUCKETS);
+            let even = (output.rows.0 as f64 - hot) * buckets.share_of(span);
             let hot = if buckets.touched().contains(&HOT_BUCKET) { hot } else { 0.0 };
             let request = &mut requests[output.holder as usize];
             request.work += (even + hot) * sifting;
