@@ -17,8 +17,6 @@ use crate::estimates::{in_buckets, selected_buckets};
 
 /// Calls on so few holders cost a slice nothing worth counting.
 const FEW_HOLDERS: usize = 16;
-/// A slice that calls many holders is long. With fewer waves, a slow worker's one would end its stage.
-const FEWEST_WAVES_FROM_MANY: usize = 2;
 /// The first slices are this much larger than the mean, and the last this much smaller.
 const TAPER: f64 = 0.6;
 /// Slices end at multiples of a step. With so many steps for each slot, the slots' shares differ by 8%.
@@ -116,14 +114,19 @@ impl Slicer<'_> {
         }
         let routes = self.costs.routes(&inputs, wished.div_ceil(2).max(to_fit));
         let has_many_peers = routes.iter().any(|route| route.has_many_peers);
-        let waves = if has_many_peers { FEWEST_WAVES_FROM_MANY } else { 1 };
-        let fewest = wished.div_ceil(2).min(waves * slots).max(to_fit);
+        let fewest = wished.div_ceil(2).min(slots).max(to_fit);
         if routes.iter().any(|route| route.fetches(fewest, self.costs)) {
             return (wished, false);
         }
         let most = routes.iter().map(|route| route.most_readers).min().unwrap_or(wished);
         // A second wave that is not full would leave most slots idle for as long as it lasts.
-        let most = if most < 2 * slots { most.min(slots) } else { most };
+        let most = match most {
+            // In one wave of such long slices, a slow worker's would end the stage. That costs more than
+            // calls of half a MiB do.
+            _ if has_many_peers && most >= slots => most.max(2 * slots),
+            _ if most < 2 * slots => most.min(slots),
+            _ => most,
+        };
         (most.max(fewest).min(wished), has_many_peers || !self.costs.has_relays())
     }
 

@@ -169,7 +169,7 @@ fn whatever_the_slots_a_shuffle_makes_few_calls_or_moves_a_mib_in_each() {
         let worker_memory = Bytes::mib(2900 * u64::from(slots_each));
         let capacity = Capacity { workers, slots: workers * slots_each, worker_memory, queries: 0 };
         let (workers, root) = (workers as usize, workers.isqrt() as usize);
-        for pair in [Bytes::kib(20), Bytes::kib(400), Bytes::mib(2), Bytes::mib(7)] {
+        for pair in [Bytes::kib(20), Bytes::kib(400), Bytes::mib(3), Bytes::mib(7)] {
             let rows = pair.0 * (workers * workers) as u64 / ROW_BYTES;
             let traffic =
                 Traffic::on(capacity, [(rows, 1.0), (rows / 2, 1.0)], JoinStrategy::Shuffle);

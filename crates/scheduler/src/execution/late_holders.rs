@@ -54,13 +54,17 @@ impl QueryExecution {
         }
         let lost = on.pace.beat.mul_f64(cx.workers.slots_a_task());
         let own = on.running.iter().filter(|(query, _)| *query == self.term.query);
+        let waiting = on.stalled_readers.iter().filter(|it| it.query == self.term.query).count();
+        let has_other_work = own.clone().count() >= waiting + on.hello.slots as usize;
         let stalled = own.filter(|(_, attempt)| reader.attempt.is_none_or(|it| it == *attempt));
         for attempt in stalled.filter_map(|(_, attempt)| self.ledger.attempts().get(attempt)) {
             let is_hot = || {
                 self.reads_a_share(attempt)
                     || self.ledger.serves_hot_bucket(id, attempt, cx.workers.count())
             };
-            if holder.cut_off || !is_hot() {
+            // A relay waits beside the slots, and costs nothing while the query keeps those busy.
+            let is_hidden = has_other_work && self.ledger.stage(attempt.stage).stage.is_relay;
+            if holder.cut_off || !is_hidden && !is_hot() {
                 self.stalls.charge(id, (attempt.stage, worker), lost, cx.now);
             }
         }
