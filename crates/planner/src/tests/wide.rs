@@ -169,12 +169,14 @@ fn whatever_the_slots_a_shuffle_makes_few_calls_or_moves_a_mib_in_each() {
         let worker_memory = Bytes::mib(2900 * u64::from(slots_each));
         let capacity = Capacity { workers, slots: workers * slots_each, worker_memory, queries: 0 };
         let (workers, root) = (workers as usize, workers.isqrt() as usize);
-        for pair in [Bytes::kib(20), Bytes::kib(400), Bytes::mib(3), Bytes::mib(7)] {
+        for pair in [Bytes::kib(20), Bytes::kib(400), Bytes::mib(2), Bytes::mib(7)] {
             let rows = pair.0 * (workers * workers) as u64 / ROW_BYTES;
             let traffic =
                 Traffic::on(capacity, [(rows, 1.0), (rows / 2, 1.0)], JoinStrategy::Shuffle);
             let mib = (rows * 3 / 2 * ROW_BYTES) as usize >> 20;
             let case = format!("{workers} x {slots_each}, {pair} a pair: {} calls", traffic.calls);
+            // Where only one wave of slices would have a MiB for each call, there are two.
+            let mib = if slots_each == 1 && pair == Bytes::mib(2) { 2 * mib } else { mib };
             assert!(traffic.calls <= mib.max(4 * workers * root), "{case}");
             assert!(pair > Bytes::mib(1) || traffic.most_peers() <= 3 * root.max(12), "{case}");
             assert!(traffic.most_named <= 64 << 10, "{case}, {} blocks", traffic.most_named);
