@@ -9,10 +9,10 @@ merged, and it has since been lost. Only a short list of it is left. Each of the
 |---|---|
 | sto18 to sto22, ops74 to ops76 | Eight ways to lose rows. Only their ids are left. sto20 was near the next row. |
 | No id | After a sum, `SELECT 1 FROM t LIMIT 1` or an unfetched cursor let the same transaction's `DROP` take a confirmed row that it never saw. It was still open there, and is [now fixed](uniting/sessions.md). |
-| ops66, rec40, n7, sql29, sql40, run23, run27 | Declared at `18898b89`, each with a test that is expected to fail. run23 and run27 were fixed only in part, and so was ops66 with both copies damaged. |
-| led11, k77 | They count as fixed at `18898b89`, and their first reproductions failed there. [led11](bugs/led11-a-takeover-kept-all-files.md) is fixed again in part. |
+| ops66, rec40, n7, sql29, sql40, run23, run27 | Fixed again. n7, run23 and ops66 each keep a case that is expected to fail. |
+| led11, k77 | They count as fixed at `18898b89`, and their first reproductions failed there. Both are fixed again. |
 | led20, rec37, rec41, rec42, run28, sql41, sql43, lak30 to lak33 | Only their ids are left. After the fixes of the lake, CSV codes such as `22.04.01` or `MAR-01` had to be declared, so they were probably being guessed to be dates. |
-| sql38, sql42, sql44, sql45, sql47 | Fixed in part. The last three could answer wrongly in silence. sql47 was a rest of sql38. |
+| sql38, sql42, sql44, sql45, sql47 | Fixed in part. The last three could answer wrongly in silence. sql47 was a rest of sql38, which is now fixed. |
 | sql46 | A wrong answer that a fix of sql30 made. That fix was taken back, so it is not in this line. |
 | run29 | `DISTINCT` beside `approx_distinct` sorted in quadratic time. [Fixed again](bugs/run29-distinct-beside-a-sketch.md). |
 

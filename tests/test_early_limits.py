@@ -130,7 +130,6 @@ def test_run23_also_if_its_condition_always_holds(ours):
     assert rows.fetchall() == [(1,), (1,)]
 
 
-@known_issue("a joined recursion with such a step does not end", fails_with="57014")
 @pytest.mark.parametrize("step", ["ALL (SELECT n + 1 FROM r)", "SELECT n + 1 FROM r"])
 def test_run27_also_if_its_step_is_in_brackets_or_drops_copies(ours, step):
     endless = f"WITH RECURSIVE r (n) AS (SELECT 1 UNION {step})"

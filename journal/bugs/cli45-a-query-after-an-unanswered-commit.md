@@ -1,4 +1,4 @@
-# cli45: a query used up the doubt about an unanswered `COMMIT` (partly open)
+# cli45: a query used up the doubt about an unanswered `COMMIT`
 
 **Found by** an independent test of the fixes of [cli40](cli40-a-repeated-commit.md) and cli41.
 
@@ -10,6 +10,6 @@
 
 **Cost.** A client that did hear, but took no pass from the reply, gets that 08007 after a reconnection also if it has read since.
 
-**Open.** With autocommit the query is a transaction of its own, and the `ROLLBACK` after it is outside any, as on a new connection to PostgreSQL. The doubt shares its flag with the outcome of that query's own commit, and there was no time to part them.
+**With autocommit** a query is a transaction of its own. Over Flight SQL it now leaves the doubt too, until a change or a `BEGIN`.
 
-**Tests.** `test_cli45_…` in `tests/bugs/test_flight_transactions.py`. That of a block of SQL is expected to fail. **Second try.** None yet.
+**Tests.** `test_cli45_…` in `tests/bugs/test_flight_transactions.py`.

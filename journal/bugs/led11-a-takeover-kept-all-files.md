@@ -15,5 +15,5 @@ This also covers the time in which the query has no owner, which a pin by the ne
 
 **Later.** A journal now names revisions, and the keeper reads those. The killed coordinator itself still held every file back for 10 s. [That is 4 s now](../uniting/storage.md#led11-still-failed-at-times), if it is started again.
 
-**Not wholly fixed.** The first reproduction then passed ten times of ten, but failed once more at `482d4eb4`, beside 23 other tests: the eighth replacement got 53100.
-So files were still held back for about 7 s there. Why was not found.
+**Under load** the first reproduction still failed at times, as files were held for 7 s. No bound on that time is small enough for every disk.
+So a write that is alone in its transaction, and finds the disks full while a coordinator is silent or just after, now waits for those files and runs once more.

@@ -1,4 +1,4 @@
-# rec40: restarts of the catalog's database in a row fail a transaction (open)
+# rec40: restarts of the catalog's database in a row fail a transaction
 
 **Found by** an independent test under load and faults.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [rec39](rec39-restarts-of-the-database-in-a-row.md) tries again only a read, or a write that is alone in its transaction.
 
-**Open.** No fix was tried, for lack of time.
+**Fix.** A write in a block is taken back as if to a savepoint, and runs again. That is as if it had begun later. It still fails if it has merged the transaction's earlier files.
 
-**Test.** `test_rec40_…` in `tests/bugs/test_failover.py`, with `-m long`, is expected to fail. It rests on timing, and may pass.
+**Test.** `test_rec40_…` in `tests/bugs/test_failover.py`, with `-m long`.

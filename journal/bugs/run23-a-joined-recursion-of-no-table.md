@@ -13,6 +13,7 @@ At first any recursion counted, which made [run24](run24-finite-recursions-went-
 
 **Cost.** Such a query needs a worker, and cannot call the functions that only `pg_catalog`'s queries have.
 
-**Open.** A recursion counts as endless only if its step is a `UNION ALL` of itself alone, without `WHERE`. Any other endless one still does not end past a join, unless the query reads a stored table.
+**Open.** A recursion counts as endless only if its step reads itself alone, without `WHERE`. Any other endless one still does not end past a join, unless the query reads a stored table.
+Whether a condition ends it cannot be known beforehand, and to guess by a time limit would bring back run24 for a long finite one.
 
 **Test.** `test_run23_…` in `tests/test_early_limits.py`, of which one is expected to fail.

@@ -1,4 +1,4 @@
-# run27: a `LIMIT` does not end a joined recursion with `UNION`, or with a step in brackets (open)
+# run27: a `LIMIT` does not end a joined recursion with `UNION`, or with a step in brackets
 
 **Found by** an independent test of the fix of [run24](run24-finite-recursions-went-to-workers.md), which narrowed that of [run23](run23-a-joined-recursion-of-no-table.md). `5d995b25` did not end it either.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `cannot_end` in `session/endless.rs` wants `UNION ALL` and a bare `SELECT`. Any other recursion of no table stays on the coordinator.
 
-**Why it is open.** A `UNION` can end by itself, so to send it to the workers would bring back run24. To look through brackets should be simple, and was not tried for lack of time.
+**Fix.** It looks through brackets, and takes a `UNION` for endless if an item of its step counts, as `n + 1` does.
 
-**Test.** `test_run27_…` in `tests/test_early_limits.py`, expected to fail.
+**Test.** `test_run27_…` in `tests/test_early_limits.py`.

@@ -17,7 +17,7 @@ from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
 from harness.proxy import Proxy
-from tests.bugs import known_issue, test_recovery
+from tests.bugs import test_recovery
 from tests.bugs.test_storage import run
 
 ROWS = 3_000_000
@@ -437,7 +437,6 @@ def test_rec39_restarts_of_the_database_in_a_row_make_no_client_run_a_read_again
 
 
 @pytest.mark.long
-@known_issue("restarts in a row fail a transaction", fails_with="Assertion.*40001", strict=False)
 def test_rec40_nor_a_transaction(tmp_path):
     with Cluster(tmp_path, [], 3, 1, "256MiB", coordinators=2, catalog="postgres") as cluster:
         run(cluster, "; ".join(f"CREATE TABLE t{n} (x INT)" for n in range(6)))

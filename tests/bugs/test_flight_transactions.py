@@ -397,7 +397,6 @@ def test_cli45_a_query_does_not_use_up_the_doubt_in_a_drivers_block(cluster, db,
         assert told(getattr(connection, end)) == "08007"
 
 
-@known_issue("outside a block, a query uses up the doubt", fails_with="None == '08007'")
 def test_cli45_nor_does_it_after_a_block_of_sql(cluster, db):
     proxy = LosesReplies(cluster)
     uri = f"grpc://{proxy.address}"

@@ -101,7 +101,7 @@ def test_the_questions_of_graphical_tools_are_answered_as_in_postgres(boss):
         CREATE TABLE parcels (id int PRIMARY KEY, kg numeric(8, 2) DEFAULT 1);
         CREATE TABLE stops (at timestamptz(3), depot text, code varchar(4), near varchar[]);
         CREATE VIEW heavy AS SELECT * FROM parcels;
-        CREATE VIEW places AS SELECT *, code || 'x' AS more FROM stops;
+        CREATE VIEW places AS SELECT *, depot::varchar(9) AS short, code || 'x' AS more FROM stops;
         COMMENT ON TABLE parcels IS 'Sent'; COMMENT ON COLUMN parcels.kg IS 'Gross';
         COMMENT ON SCHEMA shop IS 'Sales'"""
     postgres = Postgres()

@@ -111,6 +111,8 @@ struct Shared {
     salvaged: Mutex<BTreeMap<Transfer, Instant>>,
     /// The last of each other coordinator, and when it was first seen.
     signs_of_life: Mutex<HashMap<SignOfLife, Instant>>,
+    /// When another coordinator was last seen to be silent.
+    last_silence: Mutex<Option<Instant>>,
     /// The files that are in no table, and when the keeper first found each.
     uncommitted_files: Mutex<HashMap<FileId, Instant>>,
     round_wanted: Notify,
@@ -163,6 +165,7 @@ impl Storage {
             underway,
             salvaged: Mutex::default(),
             signs_of_life: Mutex::default(),
+            last_silence: Mutex::default(),
             uncommitted_files: Mutex::default(),
             round_wanted,
         }));

@@ -6,7 +6,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Cte, Expr, Query, Select, SetExpr, SetQuantifier, TableFactor, TableWithJoins, Visitor,
+    BinaryOperator, Cte, Expr, Query, Select, SelectItem, SetExpr, SetQuantifier, TableFactor,
+    TableWithJoins, Visitor,
 };
 use pivotwell_dialect::folded;
 use pivotwell_visit::Visit;
@@ -21,18 +22,36 @@ pub(super) fn may_limit_joined_recursion(query: &Query) -> bool {
 /// Whether its step reads only itself, and drops no row. Any other recursion stays on the coordinator, where a
 /// round takes far less time.
 fn cannot_end(recursion: &Cte) -> bool {
-    let SetExpr::SetOperation { set_quantifier: SetQuantifier::All, right, .. } =
-        &*recursion.query.body
+    let SetExpr::SetOperation { set_quantifier, right, .. } = unbracketed(&recursion.query.body)
     else {
         return false;
     };
-    let SetExpr::Select(step) = &**right else { return false };
+    let SetExpr::Select(step) = unbracketed(right) else { return false };
     let [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &step.from[..]
     else {
         return false;
     };
     let is_own = matches!(&name.0[..], [only] if only.as_ident().map(folded) == Some(folded(&recursion.alias.name)));
-    is_own && joins.is_empty() && step.selection.is_none()
+    let has_new_rows = *set_quantifier == SetQuantifier::All || step.projection.iter().any(counts);
+    is_own && joins.is_empty() && step.selection.is_none() && has_new_rows
+}
+
+fn unbracketed(mut rows: &SetExpr) -> &SetExpr {
+    while let SetExpr::Query(inner) = rows {
+        rows = &inner.body;
+    }
+    rows
+}
+
+/// Whether it is like `n + 1`, so that no row is a copy of an earlier one.
+fn counts(item: &SelectItem) -> bool {
+    let (SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }) = item
+    else {
+        return false;
+    };
+    matches!(value, Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, right }
+        if matches!(**left, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+            && matches!(**right, Expr::Value(_) | Expr::Interval(_)))
 }
 
 #[derive(Default)]

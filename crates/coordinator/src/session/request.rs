@@ -169,7 +169,14 @@ impl Request {
             (name, columns)
         });
         let full_names = pinned.full_names.clone();
-        Ok((self.plan(pinned).await?.schema, reads.collect(), full_names))
+        let (reads, schema) = (reads.collect(), self.plan(pinned).await?.schema);
+        let pinned = self.pin().await?;
+        let declared = dialect::declared_types(&self.bind(pinned).await?.1);
+        let fields = schema.fields().iter().zip(declared).map(|(field, declared)| {
+            let has_length = declared.base == BaseType::Varchar && field.data_type().is_string();
+            if has_length { declared.mark((**field).clone()).into() } else { field.clone() }
+        });
+        Ok((Schema::new(Vec::from_iter(fields)).into(), reads, full_names))
     }
 
     /// Sends its rows to the coordinator, as fast as that takes them.

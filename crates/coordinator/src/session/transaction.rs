@@ -482,7 +482,10 @@ impl Session {
         let command = &statement.command;
         let ends = matches!(command, Command::Transaction(Control::End { .. }));
         // A driver's next block has the same id, and a query does not show that its client means that one.
-        let stays_in_doubt = self.drivers_block().is_some() && !ends && command.is_for_everyone();
+        // Nor does a query by itself, if the session may have outlived a connection.
+        let is_lone = self.sends_arrow && !matches!(command, Command::Transaction(_));
+        let stays_in_doubt =
+            (self.drivers_block().is_some() || is_lone) && !ends && command.is_for_everyone();
         let was_in_doubt = !stays_in_doubt && std::mem::take(&mut self.commit_is_in_doubt);
         if let Some(loss) = self.loss.take() {
             if ends {

@@ -16,6 +16,8 @@ use super::Storage;
 
 /// After this long without a report, a coordinator's writes are given up and its pins lapse.
 const SILENT_COORDINATOR: Duration = Duration::from_secs(10);
+/// From the end of a coordinator's silence until the files that it held are off the disks.
+const FOR_DELETING: Duration = Duration::from_secs(6);
 /// Commits wait for one purge, and queries for its being read back. So a large table goes in many.
 const FILES_A_PURGE: usize = 1024;
 /// So that a large table which has been dropped holds up no repair.
@@ -87,6 +89,9 @@ impl Storage {
         };
         let silences =
             seen.iter().map(|(sign, since)| (*sign, listening_since.max(*since).elapsed()));
+        if silences.clone().any(|(_, silence)| silence > LEASE / 2) {
+            *self.0.last_silence.lock() = Some(Instant::now());
+        }
         let lapsed = Vec::from_iter(silences.filter(|(_, silence)| *silence > LEASE));
         if lapsed.is_empty() || !self.is_keeper() {
             return Ok(());
@@ -100,6 +105,17 @@ impl Storage {
             silent if silent.is_empty() => Ok(()),
             silent => catalog.close_silent_epochs(&silent),
         }
+    }
+
+    /// No replaced file is deleted while a coordinator is silent. If one is, or just was, this waits
+    /// until those files should be gone, and returns true.
+    pub async fn await_held_files(&self) -> bool {
+        let is_held = || self.0.last_silence.lock().is_some_and(|it| it.elapsed() < FOR_DELETING);
+        let (was_held, began) = (is_held(), Instant::now());
+        while is_held() && began.elapsed() < SILENT_COORDINATOR + FOR_DELETING {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        was_held
     }
 
     /// For a round that is about to delete `strays`. A coordinator that was taken for dead may live, and

@@ -3,19 +3,28 @@
 //! Nothing that can fail comes after a commit. So an error means that nothing has changed, unless it
 //! says that the catalog's answer was lost.
 
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
+use futures::FutureExt;
 use pivotwell_catalog::Scope;
-use pivotwell_protocol::{Result, Term};
+use pivotwell_protocol::{Result, SqlState, Term};
 
-use super::Kind;
 use super::log::log_changes;
 use super::remaking::Suspects;
 use super::retry::Try;
+use super::{Kind, Transaction};
 use crate::session::commit::{self, MOST_TRIES, back_off};
 use crate::session::statement::Command;
 use crate::session::{Outcome, Parameter, Session, Statement};
-use crate::storage::{CommitResult, Retry};
+use crate::storage::{CommitResult, Retry, Write};
+
+/// How far a transaction had come before a statement.
+struct Edits {
+    count: usize,
+    /// With its position.
+    last_write: Option<(usize, Weak<Write>)>,
+}
 
 impl Session {
     /// Runs a statement in the open transaction, or in a new one. One that makes the only change
@@ -55,6 +64,7 @@ impl Session {
                 transaction.computed = None;
             }
             self.assignments = Default::default();
+            let before = self.edits_so_far();
             let mut outcome = match self.run(statement, parameters.clone()).await {
                 Ok(outcome) => self.apply_assignments(&statement.command, outcome).await,
                 failed => failed,
@@ -102,11 +112,53 @@ impl Session {
                 self.context().follow_sorted_rows().await?;
                 continue;
             }
-            let tried = Try { statement, number: tries, is_alone, commits, creates };
+            let is_stale = Retry::after(&outcome) == Some(Retry::StaleCatalog);
+            let is_undone = is_stale && !is_alone && !commits && self.undo_since(before)?;
+            let awaited_room = is_alone && self.await_room(&outcome, tries).await?;
+            let tried = Try {
+                statement,
+                number: tries,
+                is_alone,
+                is_undone,
+                awaited_room,
+                commits,
+                creates,
+            };
             if !outcome.as_ref().is_err_and(|error| tried.may_run_again(error)) {
                 return outcome;
             }
             back_off(&self.interrupt, began.elapsed(), tries).await?;
+        }
+    }
+
+    fn edits_so_far(&self) -> Edits {
+        let writes = self.transaction.as_ref().map_or(&[][..], |it| &it.writes);
+        let last_write = writes.last().map(|it| (writes.len() - 1, Arc::downgrade(it)));
+        Edits { count: self.tables().catalog().savepoint(), last_write }
+    }
+
+    /// Takes back what the last statement has changed, unless it has let go of earlier files.
+    fn undo_since(&mut self, Edits { count, last_write }: Edits) -> Result<bool> {
+        let Some(Transaction { tables, writes, .. }) = &mut self.transaction else {
+            return Ok(false);
+        };
+        let kept = match last_write {
+            None => 0,
+            Some((at, last)) if writes.get(at).map(Arc::as_ptr) == Some(last.as_ptr()) => at + 1,
+            Some(_) => return Ok(false),
+        };
+        tables.roll_back_to(count)?;
+        writes.truncate(kept);
+        Ok(true)
+    }
+
+    /// After a first try that found the disks full, waits for the files that a silent coordinator
+    /// has kept from being deleted. Returns whether there was one.
+    async fn await_room(&self, outcome: &Result<Outcome>, tries: u32) -> Result<bool> {
+        let is_full = outcome.as_ref().is_err_and(|it| it.state == SqlState::DISK_FULL);
+        match is_full && tries == 1 {
+            true => self.interrupt.guard(self.engine.storage.await_held_files().map(Ok)).await,
+            false => Ok(false),
         }
     }
 
@@ -141,11 +193,13 @@ impl Session {
             true => self.commit_with_all_files(term).await.unwrap_or_else(Into::into),
             false => CommitResult::Committed,
         };
-        self.commit_is_in_doubt = matches!(result, CommitResult::InDoubt(_));
+        let is_in_doubt = matches!(result, CommitResult::InDoubt(_));
+        // A query commits nothing, so it leaves the doubt about an earlier commit as it is.
+        self.commit_is_in_doubt = is_in_doubt || self.commit_is_in_doubt && !has_changes;
         match result {
             CommitResult::Committed | CommitResult::InDoubt(_) => {
                 self.has_effects |= has_changes;
-                log_changes(logged, &self.identity.name, self.commit_is_in_doubt);
+                log_changes(logged, &self.identity.name, is_in_doubt);
             }
             CommitResult::Refused(_) | CommitResult::Retry(..) => {
                 if let Some(transaction) = &mut self.transaction {

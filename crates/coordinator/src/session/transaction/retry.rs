@@ -17,6 +17,10 @@ pub struct Try<'a> {
     pub number: u32,
     /// It makes the only change of a transaction that ends with it.
     pub is_alone: bool,
+    /// It is not alone, and its changes have been taken back.
+    pub is_undone: bool,
+    /// The disks were full, and files may have been deleted since.
+    pub awaited_room: bool,
     /// It came as far as its transaction's commit.
     pub commits: bool,
     /// It writes a whole table.
@@ -26,7 +30,7 @@ pub struct Try<'a> {
 impl Try<'_> {
     pub fn may_run_again(&self, error: &Error) -> bool {
         use Command::{Explain, Export, Query, Transaction};
-        let Self { statement, number, is_alone, commits, creates } = *self;
+        let Self { statement, number, is_alone, is_undone, awaited_room, commits, creates } = *self;
         let has_tries = number < if creates { MOST_TRIES_TO_REPLACE } else { MOST_TRIES };
         match Retry::of(error) {
             // Before a commit, only this statement's own files are looked at.
@@ -36,7 +40,8 @@ impl Try<'_> {
             }
             // It has had no effect, and its client has none of its rows.
             Some(Retry::StaleCatalog) => {
-                let is_undone = is_alone && !commits && statement.is_transactional_write();
+                let is_undone =
+                    (is_undone || is_alone && !commits) && statement.is_transactional_write();
                 (is_undone || matches!(statement.command, Query(_) | Explain { .. })) && has_tries
             }
             Some(Retry::Conflict | Retry::NewerKeys | Retry::RowsSorted | Retry::NotGathered) => {
@@ -46,6 +51,7 @@ impl Try<'_> {
             None if error.is_lost_rows() => {
                 matches!(statement.command, Export(_) | Explain { .. }) && number < MOST_TRIES
             }
+            None if awaited_room => statement.is_transactional_write(),
             // If another has taken its name, it may be content with that.
             None => is_alone && commits && error.state == SqlState::DUPLICATE_TABLE && has_tries,
         }
@@ -62,12 +68,23 @@ mod tests {
     #[test]
     fn only_a_statement_whose_client_has_seen_nothing_of_it_runs_again() {
         let statement = &Statement::parse_all("INSERT INTO t VALUES (1)").unwrap()[0];
-        let alone = || Try { statement, number: 1, is_alone: true, commits: true, creates: false };
+        let alone = || Try {
+            statement,
+            number: 1,
+            is_alone: true,
+            is_undone: false,
+            awaited_room: false,
+            commits: true,
+            creates: false,
+        };
         assert!(alone().may_run_again(&conflict("t")));
         assert!(!alone().may_run_again(&missing_commit()));
         assert!(!Try { number: 8, creates: true, ..alone() }.may_run_again(&conflict("t")));
         let in_block = Try { is_alone: false, commits: false, ..alone() };
         assert!(in_block.may_run_again(&lost_file()) && !in_block.may_run_again(&conflict("t")));
         assert!(!Try { is_alone: false, ..alone() }.may_run_again(&lost_file()));
+        let full = Error::new(SqlState::DISK_FULL, "no room");
+        assert!(!alone().may_run_again(&full));
+        assert!(Try { awaited_room: true, ..alone() }.may_run_again(&full));
     }
 }
