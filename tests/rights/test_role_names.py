@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.bugs import known_issue
+
 
 @pytest.fixture
 def shared(boss, ann, ben, new_analyst) -> str:
@@ -35,3 +37,9 @@ def test_oids_do_not_list_the_logins(boss, ann, ben, shared):
     names = {it for it in ben(f"SELECT {calls}")[0] if not it.isdigit()}
     assert names == {"pivotwell", str(ann), str(ben)}
     assert ben("SELECT to_regrole('boss')") == [(None,)]
+
+
+@known_issue("only a name that no role has is an error", fails_with="DID NOT RAISE")
+def test_a_question_about_rights_confirms_no_name(ben):
+    assert ben.refusal("SELECT pg_has_role('unheard_of', 'member')") == "42704"
+    assert ben.refusal("SELECT pg_has_role('boss', 'member')") == "42704"

@@ -1,8 +1,10 @@
 """Tables of released versions keep every value when ALTER TABLE writes them again."""
 
+import tarfile
+
 import pytest
 
-from tests.upgrades import VERSIONS, ask
+from tests.upgrades import HERE, VERSIONS, ask, cluster_in
 from tests.upgrades.test_versions import upgraded
 
 #: The one that is left out shows the names of tables.
@@ -24,3 +26,23 @@ def test_old_tables_and_their_views_are_the_same_after_a_rewrite_and_a_rename(tm
                 assert "error" not in ask(cluster, "root", f'ALTER TABLE "{name}" {change}'), name
             assert rows(f'SELECT * FROM "old {name}"') == before, name
         assert views and {name: rows(f'SELECT * FROM "{name}"') for name in views} == views
+
+
+def test_an_old_nul_outlasts_changes_of_other_columns(tmp_path):
+    """The archive's program had its check for NUL taken out, as the versions before that check."""
+    with tarfile.open(HERE / "with_a_nul.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with cluster_in(tmp_path, catalog="sqlite") as cluster:
+        for sql, error in [
+            ("UPDATE t SET kg = kg + 1", None),
+            (
+                "MERGE INTO t USING (VALUES (1)) v (n) ON id = n WHEN MATCHED THEN UPDATE SET kg = 0",
+                None,
+            ),
+            ("ALTER TABLE t ADD PRIMARY KEY (id)", None),
+            ("UPDATE t SET note = note || '!'", "22021"),
+            ("INSERT INTO t SELECT id + 2, note, kg FROM t", "22021"),
+        ]:
+            assert ask(cluster, "root", sql).get("error") == error, sql
+        marked = r"SELECT regexp_replace(note, '\x00', '#'), kg FROM t ORDER BY id"
+        assert ask(cluster, "root", marked)["rows"] == [["LHR#lost", "0"], ["OSL", "8"]]
