@@ -135,6 +135,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What does the history say of a write?](history-of-writes.md) | The rows that it wrote, and whether it was rolled back. |
 | [How does the console get into the program?](console-build.md) | By a build script, in a crate of its own. |
 | [Which SQL and tools do analysts bring?](borrowed-sql.md) | What was added, and what was left out. |
+| [How are Delta, JSON lines and equality deletes read?](delta-and-json.md) | By our own scan, and why not by their libraries. |
 
 ## Measuring
 

@@ -203,13 +203,38 @@ def test_random_histories(lake, client, tmp_path):
     assert tally.counts["equal answers"] > 200 and tally.counts["add_partition"] > 10, tally
 
 
-def test_equality_deletes_are_refused_by_name(client, name, table):
-    equality = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}
-    iceberg.add_delete_file(table, pa.table({"id": [1]}), **equality)
-    assert_fails(client, f"SELECT count(*) FROM {name}", "0A000", name, "equality delete")
+def delete_by_key(table: Table, keys: dict, **properties) -> None:
+    fields = [table.schema().as_arrow().field(it) for it in keys]
+    ids = [table.schema().find_field(it).field_id for it in keys]
+    properties |= {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": ids}
+    iceberg.add_delete_file(table, pa.table(keys, pa.schema(fields)), **properties)
 
 
-def test_an_equality_delete_under_void_partitions_is_refused_too(lake, client, name):
+def test_equality_deletes_take_the_rows_that_came_before_them(client, name, table):
+    """pyiceberg reads none, so the rows that remain are computed here."""
+    rows = {(it["id"], it["depot"], it["kind"]) for it in parcels(0, 5000).to_pylist()}
+    delete_by_key(table, {"id": [1, 4000, 5001]})
+    table.append(parcels(4000, 4001))
+    table.append(parcels(5001, 5002))
+    delete_by_key(table, {"kind": [None, "kind 1"], "depot": [3, 4]})
+    rows = {it for it in rows if it[0] != 1 and it[1:] not in [(3, None), (4, "kind 1")]}
+    rows.add((5001, 1, None))
+    assert sorted(client.run(f"SELECT id, depot, kind FROM {name}").rows) == sorted(rows)
+    with table.update_schema() as schema:
+        schema.delete_column("kind").update_column("depot", LongType()).rename_column("id", "n")
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(len(rows),)]
+    assert client.run(f"SELECT n FROM {name} WHERE n < 5 ORDER BY 1").rows == [(0,), (2,)]
+
+
+def test_an_equality_delete_keeps_to_its_partition(client, name, table):
+    table.update_spec().add_identity("kind").commit()
+    table.append(parcels(0, 3))
+    delete_by_key(table, {"id": [1, 2]}, partition=Record("kind 1"))
+    ids = client.run(f"SELECT id FROM {name} WHERE id IN (1, 2) ORDER BY 1").rows
+    assert ids == [(1,), (2,), (2,)]
+
+
+def test_an_equality_delete_under_void_partitions_is_refused(lake, client, name):
     """Version 1 drops a partition field by making it void, and an upgrade leaves it so."""
     schema, old = parcels(0, 0).schema, {"format-version": "1"}
     table = lake.catalog.tables.create_table(f"freight.{name}", schema, properties=old)

@@ -2,10 +2,12 @@
 
 import fcntl
 import hashlib
+import importlib
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from types import ModuleType
 
 from harness import paths
 
@@ -33,6 +35,13 @@ def python_programs() -> Path:
     pip = ["bin/pip", "install", "--quiet", "--no-compile", "--no-deps", "-r", "requirements.txt"]
     commands = [[sys.executable, "-m", "venv", "."], pip]
     return _installed("python", [HERE / "requirements.txt"], commands) / "bin"
+
+
+def deltalake() -> ModuleType:
+    pip = ["-m", "pip", "install", "--quiet", "--no-compile", "--no-deps", "--target", "packages"]
+    command = [str(python_programs() / "python"), *pip, "-r", "deltalake.txt"]
+    sys.path.append(str(_installed("delta", [HERE / "deltalake.txt"], [command]) / "packages"))
+    return importlib.import_module("deltalake")
 
 
 def node_client() -> Path:

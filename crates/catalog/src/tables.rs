@@ -305,7 +305,7 @@ fn read_table(row: &Row) -> Result<Table> {
 
 fn read_columns_and_format(row: &Row, is_stored: bool) -> Result<(SchemaRef, Format)> {
     // An older row ends before the fields that were added since, and zeros decode as their defaults.
-    let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 8]].concat());
+    let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 16]].concat());
     let format = padded.map(|bytes| postcard::from_bytes(&bytes));
     let schema = decode_schema(&row.get::<Vec<u8>>(3)?)?;
     let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::Layout::decode(0, &it));

@@ -80,7 +80,7 @@ pub use outcome::{Done, Outcome, Release};
 pub use parameters::{Parameter, Value};
 use pg_catalog::Assignment;
 pub use prepared::{SavedQuery, duplicate_statement, no_statement};
-use query::PLAN_COLUMN;
+use query::{DESCRIPTION_COLUMNS, PLAN_COLUMN};
 pub use quotas::{Account, Amounts, Charge, GrowingCharge, SMALL_MESSAGE_BYTES, exceeded};
 pub use resume::{adopt, orphaned, remind};
 pub use saved::{CommitOutcome, SavedSession, may_have_taken_effect};
@@ -349,6 +349,7 @@ impl Session {
         };
         let columns = match &statement.command {
             Command::Explain { .. } => Some(text_schema([PLAN_COLUMN])),
+            Command::Describe(_) => Some(text_schema(DESCRIPTION_COLUMNS)),
             Command::Maintenance(Maintenance::AcceptCatalog | Maintenance::RecoverCatalog) => {
                 Some(text_schema(INCOMPLETE_TABLES))
             }
@@ -496,6 +497,9 @@ impl Session {
             }
             Command::Explain { analyze, .. } => {
                 return context.explain(statement, analyze, parameters).await.map(Outcome::Rows);
+            }
+            Command::Describe(query) => {
+                return context.describe_query(&query, parameters).await.map(Outcome::Rows);
             }
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             Command::Fetch { name, count, skip: false } => {

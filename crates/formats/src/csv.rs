@@ -13,6 +13,7 @@ mod delimiters;
 mod encode;
 mod folders;
 mod infer;
+mod json;
 mod lookalikes;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ pub use self::decode::{Decoder, for_each_field, is_blank, names_in, places_in};
 pub use self::delimiters::OtherDelimiters;
 pub use self::encode::{Print, encode_header, encode_rows};
 pub use self::infer::Candidates;
+pub use self::json::{members_of, string_in};
 use self::unpack::Unpacker;
 pub use self::unpack::{encoding_named, has_single_bytes, is_plain};
 use crate::storage::Ranges;
@@ -205,6 +207,9 @@ pub fn whole_records(text: &[u8], csv: &Csv) -> (usize, u64) {
 
 /// The byte that ends the first line, if that can be told yet. Of `\r\n` it is the second.
 fn line_end_in(text: &[u8], csv: &Csv) -> Option<u8> {
+    if csv.json.is_some() {
+        return Some(b'\n');
+    }
     let feed = first_record(text, b'\n', csv).map(|it| it.0);
     let before = &text[..feed.unwrap_or(text.len())];
     match first_record(before, b'\r', csv) {
@@ -215,7 +220,9 @@ fn line_end_in(text: &[u8], csv: &Csv) -> Option<u8> {
 
 /// The length of the first record without the `end` of its last line, and the number of its lines.
 fn first_record(text: &[u8], end: u8, csv: &Csv) -> Option<(usize, u64)> {
-    if csv.is_text_format {
+    if csv.json.is_some() {
+        return Some((memchr(end, text)?, 1));
+    } else if csv.is_text_format {
         let (length, has_escapes) = text_format::find_unescaped(end, text);
         let escaped = if has_escapes { memchr_iter(end, &text[..length?]).count() } else { 0 };
         return Some((length?, 1 + escaped as u64));

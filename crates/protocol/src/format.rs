@@ -11,6 +11,10 @@ pub enum Format {
     Csv(Csv),
     /// The table's location is that of its REST catalog.
     Iceberg(Iceberg),
+    /// With no `version`, each query reads the one that is newest when it starts.
+    Delta {
+        version: Option<u64>,
+    },
 }
 
 impl Default for Format {
@@ -47,6 +51,14 @@ pub struct Csv {
     pub day_first: bool,
     /// The time zone of an instant that is written without one, or nothing for UTC.
     pub time_zone: String,
+    /// Set if each line is an object of JSON. Nothing is then quoted, or a header.
+    pub json: Option<JsonLines>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JsonLines {
+    /// Otherwise a key that is no column is an error.
+    pub ignores_other_keys: bool,
 }
 
 impl Default for Csv {
@@ -65,6 +77,7 @@ impl Default for Csv {
             header_must_match: false,
             day_first: false,
             time_zone: String::new(),
+            json: None,
         }
     }
 }

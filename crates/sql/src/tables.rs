@@ -14,6 +14,8 @@ mod csv;
 mod databricks;
 mod ddl;
 mod defaults;
+mod deletion_vector;
+mod delta;
 mod export;
 mod footer;
 mod gathering;
@@ -32,8 +34,10 @@ mod options;
 mod pinned;
 mod refusals;
 pub mod remote;
+mod reserve;
 mod schema;
 mod search;
+mod snapshot;
 mod stored;
 #[cfg(test)]
 pub(crate) mod testing;
@@ -55,7 +59,8 @@ pub use pivotwell_catalog::{ColumnStatistics, Statistics};
 pub use pivotwell_executor::cast::cast;
 pub use pivotwell_executor::print::print;
 use pivotwell_formats::storage::Tails;
-use pivotwell_protocol::{Error, Format, Result, SqlState};
+use pivotwell_protocol::{Error, Result, SqlState};
+use tokio_util::sync::CancellationToken;
 
 use access::Places;
 pub use alteration::{Alteration, key_name};
@@ -72,6 +77,7 @@ pub use options::{Options, extension};
 pub use pinned::PinnedTable;
 pub(crate) use refusals::Refusals;
 use search::Search;
+use snapshot::Snapshot;
 pub use stored::{FileCounts, StoredFiles, file_schema, grown};
 
 /// A handle on the catalog, the paths that SQL may read, and the footers read so far.
@@ -191,11 +197,9 @@ impl Tables {
     /// The table as a query that starts now sees it.
     async fn pin(&self, table: Arc<Table>) -> Result<PinnedTable> {
         let lister = self.lister(&table);
-        if !matches!(table.definition.format, Format::Iceberg(_)) {
-            return Ok(PinnedTable::in_folder(table, lister));
-        }
-        let snapshot = iceberg::Snapshot::load(&table.definition, &lister).await;
+        let snapshot = Snapshot::load(&table.definition, &lister).await;
         let snapshot = snapshot.map_err(|it| listing::of_table(&table.definition.name, it))?;
+        let Some(snapshot) = snapshot else { return Ok(PinnedTable::in_folder(table, lister)) };
         let table = self.with_columns(table, snapshot.columns()).await?;
         Ok(PinnedTable::in_snapshot(table, snapshot, lister))
     }
@@ -231,8 +235,8 @@ impl Tables {
         if remembered.is_some() && !table.location.starts_with('/') {
             return Ok(remembered);
         }
-        if matches!(table.format, Format::Iceberg(_)) {
-            return Ok(iceberg::Snapshot::load(table, &lister).await?.total("data-files"));
+        if let Some(snapshot) = Snapshot::load(table, &lister).await? {
+            return Ok(snapshot.count_files());
         }
         let search = Arc::new(Search::for_scans(table, &[]));
         Ok(Some(lister.find(&table.location, &search).await?.len() as u64))
@@ -282,4 +286,16 @@ fn with_generator(base: SessionState) -> SessionState {
         .get_or_insert_default()
         .extend([pivotwell_executor::generator::function()]);
     builder.build()
+}
+
+/// Runs work that computes much between its waits on a thread of its own.
+async fn apart<T: Send + 'static>(
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let abandoned = CancellationToken::new();
+    let _on_leaving = abandoned.clone().drop_guard();
+    let (work, runtime) =
+        (abandoned.run_until_cancelled_owned(work), tokio::runtime::Handle::current());
+    let outcome = tokio::task::spawn_blocking(move || runtime.block_on(work)).await;
+    outcome.map_err(Error::internal)?.unwrap_or_else(|| Err(Error::cancelled()))
 }

@@ -33,6 +33,7 @@ impl Command {
         match self {
             Query(_)
             | Explain { .. }
+            | Describe(_)
             | CopyOut { .. }
             | Declare { .. }
             | Fetch { .. }

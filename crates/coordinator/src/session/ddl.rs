@@ -25,7 +25,8 @@ use serde::{Deserialize, Serialize};
 use self::context::Notice;
 pub(super) use self::context::{Context, ObjectKind};
 pub(super) use self::drop::Drop;
-use self::words::{Role, Words};
+use self::words::Role;
+pub(super) use self::words::Words;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Ddl {

@@ -13,6 +13,7 @@
 //! | Triggers, sequences and all the rest    | Empty, and dropped from the query before it is planned |
 
 mod activity;
+mod definitions;
 mod functions;
 mod keys;
 mod rewrite;
@@ -33,7 +34,7 @@ use pivotwell_dialect::{CATALOG, TABLE_OID, to_error};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_runtime::nul_bytes::without_nul;
 
-pub use self::functions::{SET_CONFIG, acts};
+pub use self::functions::{SET_CONFIG, acts, declared_name};
 pub use self::rewrite::{Named, fold_settings, rewrite};
 use self::snapshot::Snapshot;
 pub use self::snapshot::{Assignment, Viewer};

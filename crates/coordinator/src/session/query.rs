@@ -10,10 +10,12 @@ use pivotwell_protocol::{Error, Result, Totals};
 use super::answer::{Source, Verb};
 use super::context::Context;
 use super::history::{LateRecord, Record};
+use super::pg_catalog::declared_name;
 use super::statement::Place;
 use super::{Answer, Parameter, Statement};
 
 pub const PLAN_COLUMN: &str = "QUERY PLAN";
+pub const DESCRIPTION_COLUMNS: [&str; 2] = ["column_name", "data_type"];
 
 impl Context<'_> {
     /// The history shows it under `text`.
@@ -69,6 +71,20 @@ impl Context<'_> {
             let _ = record.end(Totals::default(), Some(error)).await;
         }
         described.map_err(|error| statement.locate(error))
+    }
+
+    pub(super) async fn describe_query(
+        &self,
+        query: &Statement,
+        parameters: Vec<Parameter>,
+    ) -> Result<Answer> {
+        let (_, columns) = self.describe_bound(query, parameters).await?;
+        let names = columns.fields().iter().map(|it| it.name().clone()).collect();
+        let types = columns.fields().iter().map(|it| declared_name(it)).collect::<Result<_>>()?;
+        Ok(Answer::of_text(
+            "DESCRIBE",
+            DESCRIPTION_COLUMNS.into_iter().zip([names, types]).collect(),
+        ))
     }
 
     pub(super) async fn explain(

@@ -4,7 +4,9 @@
 pub(super) mod copy_files;
 pub(super) mod copy_out;
 pub(super) mod create_view;
+mod describe;
 pub(super) mod maintenance;
+mod missing;
 mod one_row;
 pub(super) mod prepared;
 mod utility;
@@ -31,9 +33,6 @@ use super::resolver::is_built_in;
 use super::script::{self, Piece, parse_one, query_in};
 use super::transaction::Control;
 use super::{parameters, pg_catalog};
-
-const SHOW_TABLES: &str = "SELECT table_schema, table_name FROM information_schema.tables
-    WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY table_schema, table_name";
 
 /// Holds no syntax tree, since it is made in a [sandbox](crate::sandbox).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +61,8 @@ pub(super) enum Command {
         place: Place,
         analyze: bool,
     },
+    /// The columns of a query.
+    Describe(Box<Statement>),
     CreateExternal,
     /// `ALTER TABLE … SET (…)`.
     SetStatistics,
@@ -192,10 +193,8 @@ impl Statement {
     }
 
     fn parse(piece: Piece) -> Result<Self> {
-        let is = |token: &Token, word: &str| token.to_string().eq_ignore_ascii_case(word);
-        if matches!(&piece.tokens[..], [verb, what] if is(verb, "SHOW") && is(what, "TABLES")) {
-            let command = Command::Query(Place::Coordinator);
-            return Ok(Self::unwritten(SHOW_TABLES.into(), command));
+        if let Some(statement) = describe::parse(&piece)? {
+            return Ok(statement);
         }
         if let Some(command) = Ddl::parse(&piece.tokens)? {
             let may_hold_password = matches!(command, Ddl::Users(_));
@@ -206,9 +205,11 @@ impl Statement {
         if let Some(command) = utility::parse(&piece)? {
             return Ok(Self::new(&piece, command));
         }
+        missing::known(&piece.tokens).map_or(Ok(()), Err)?;
         let mut parsed = parse_one(piece.text)?;
         let is_one_row = one_row::inserts_one_row(&mut parsed);
-        let own = Self::new(&piece, classify(parsed)?.ok_or_else(|| unsupported(&piece.tokens))?);
+        let own =
+            Self::new(&piece, classify(parsed)?.ok_or_else(|| missing::other(&piece.tokens))?);
         Ok(Self {
             batched_rows: (is_one_row && own.parameter_count > 0 && !own.may_act).then_some(1),
             ..own
@@ -237,6 +238,7 @@ impl Statement {
             self.command,
             Query(_)
                 | Explain { .. }
+                | Describe(_)
                 | Show(_)
                 | Fetch { skip: false, .. }
                 | Execute { .. }
@@ -335,20 +337,6 @@ fn place(parsed: Parsed) -> Option<Place> {
             || browses && (name == "generate_series" || dialect::is_row_function(name))
     });
     Some(if local { Place::Coordinator } else { Place::Cluster })
-}
-
-fn unsupported(tokens: &[Token]) -> Error {
-    let word = |at: usize| tokens.get(at).map_or(String::new(), |t| t.to_string().to_uppercase());
-    let what = match &*word(0) {
-        "ALTER" | "CREATE" | "DROP" | "EXPLAIN" => format!("{} {}", word(0), word(1)),
-        "DECLARE" => format!("this form of {}", word(0)),
-        _ => word(0),
-    };
-    Error::unsupported(what).with_hint(
-        "Pivotwell queries Parquet files in place, with \
-         CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '/path/', and stores tables that \
-         CREATE TABLE makes, and INSERT, UPDATE, DELETE and MERGE change.",
-    )
 }
 
 #[cfg(test)]

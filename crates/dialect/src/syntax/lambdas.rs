@@ -34,6 +34,19 @@ const FUNCTIONS: [(&str, Application, &str); 11] = [
     ("transform", EachItem, "$1"),
 ];
 
+/// Other systems give these a lambda too.
+const MISSING: [&str; 9] = [
+    "array_reduce",
+    "list_reduce",
+    "map_filter",
+    "map_zip_with",
+    "reduce",
+    "reduce_agg",
+    "transform_keys",
+    "transform_values",
+    "zip_with",
+];
+
 pub fn names() -> impl Iterator<Item = &'static str> {
     FUNCTIONS.iter().map(|it| it.0).chain(["try"])
 }
@@ -49,6 +62,11 @@ pub fn expand(name: &str, function: &mut Function) -> Result<Option<Expr>> {
         let (value, unread) = (take(value), Expr::value(Value::Boolean(true)));
         let own = number(free_number(std::slice::from_ref(&value)));
         return Ok(Some(call(Application::Attempted.written().name(), vec![value, own, unread])));
+    }
+    if MISSING.contains(&name) {
+        let message = format!("function {name} does not exist");
+        return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message)
+            .with_hint("Take the array or the map apart with unnest, and aggregate its rows."));
     }
     let Some((_, how, around)) = FUNCTIONS.iter().find(|it| it.0 == name) else { return Ok(None) };
     let parameter = parameter_of(&args);

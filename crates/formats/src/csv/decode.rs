@@ -14,6 +14,7 @@ use pivotwell_protocol::{Csv, Error, File, Result, SqlState, causes};
 
 use super::folders::check_against_folder;
 use super::infer::{Candidates, keeps};
+use super::json::Keys;
 use super::{
     OtherDelimiters, Record, bad_line, closing_quote, first_record, is_escape, text_format,
 };
@@ -45,6 +46,8 @@ pub struct Decoder {
     /// The line of each row so far.
     lines: Vec<u64>,
     unquoted: Vec<u8>,
+    /// Set if records are JSON.
+    keys: Option<Keys>,
 }
 
 impl Decoder {
@@ -64,6 +67,7 @@ impl Decoder {
         let mut zone = Zone::named(&csv.time_zone).unwrap_or_default();
         zone.day_first = csv.day_first;
         Ok(Self {
+            keys: csv.json.map(|it| Keys::new(it, csv.is_inferred, columns, &positions)),
             csv,
             cast,
             zone,
@@ -111,7 +115,11 @@ impl Decoder {
 
     /// The header is no row, and nor is a blank line unless it can be a lone NULL.
     pub fn push(&mut self, record: &Record, file: &File) -> Result<()> {
-        if self.csv.header && record.line == 1 {
+        if let Some(keys) = &mut self.keys {
+            let is_row = keys.push(record, file, &self.columns, &mut self.texts)?;
+            self.lines.extend(is_row.then_some(record.line));
+            return Ok(());
+        } else if self.csv.header && record.line == 1 {
             let header = names_in(record, &self.csv, file)?;
             if self.csv.header_must_match {
                 let checked = check_header(&header, &self.output, file);
@@ -208,7 +216,9 @@ impl Decoder {
                     "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
                 ));
             }
-            convert(texts, column, *rules, self.cast, zone, file, &lines)
+            let values = convert(texts, column, *rules, self.cast, zone, file, &lines);
+            // The hints are about the options of CSV.
+            values.map_err(|it| if self.keys.is_some() { Error { hint: None, ..it } } else { it })
         });
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)

@@ -25,6 +25,9 @@ use crate::pandas::RangeIndex;
 /// In the metadata of a column that has an id: its names in files that have none, one a line.
 pub const MAPPED_NAMES: &str = "pivotwell:mapped_names";
 
+/// The id of a column that is found by its mapped name, whatever ids a file has, and in any case.
+pub const NO_FIELD_ID: &str = "none";
+
 /// In the metadata of a column whose values are in the names of folders.
 pub const PARTITION: &str = "pivotwell:partition";
 
@@ -140,6 +143,11 @@ pub(super) fn find(column: &Field, own: &Fields) -> Result<Option<usize>, &'stat
     let named = |name: &str| own.find(name).map(|(position, _)| position);
     if id(column).is_none() {
         return Ok(named(column.name()));
+    }
+    if id(column).is_some_and(|it| it == NO_FIELD_ID) {
+        let name = column.metadata().get(MAPPED_NAMES).unwrap_or(column.name());
+        let is_alike = |it: &Arc<Field>| it.name().to_lowercase() == name.to_lowercase();
+        return Ok(named(name).or_else(|| own.iter().position(is_alike)));
     }
     if has_ids(own) {
         return Ok(own.iter().position(|field| id(field) == id(column)));

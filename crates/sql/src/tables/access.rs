@@ -14,7 +14,7 @@ use pivotwell_formats::storage::own_files::{self, destination};
 use pivotwell_formats::storage::{
     self, Buckets, Folders, Object, Ranges, Storage, Tails, is_in_bucket,
 };
-use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
+use pivotwell_protocol::{Bytes, Error, Failure, File, Result, SqlState};
 use url::Url;
 
 /// All that `--allow-path` has opened.
@@ -59,6 +59,14 @@ impl Places {
         .map(Place::Local)
     }
 
+    /// What a [`File`] has for a `location` that a table's metadata gives, if that is allowed.
+    pub fn allowed_location(&self, location: &str) -> Result<String> {
+        Ok(match self.locate(location)? {
+            Place::Local(path) => Place::Local(self.allowed.resolve(&path)?).to_string(),
+            object => object.to_string(),
+        })
+    }
+
     /// The address of a REST catalog, if it is allowed.
     pub fn catalog(&self, location: &str) -> Result<String> {
         let url = catalog_url(location)?;
@@ -75,11 +83,7 @@ impl Places {
     }
 
     pub fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>> {
-        let storage: &dyn Storage = match self.buckets.keeps(file) {
-            true => &self.buckets,
-            false => &self.folders,
-        };
-        storage.open(file).map_err(storage::to_error)
+        Storage::open(self, file).map_err(storage::to_error)
     }
 
     /// For files of metadata, which never change. One of more than `most` bytes is refused.
@@ -106,6 +110,16 @@ impl Places {
                 tokio::fs::read(real).await.map(Into::into).map_err(failed)
             }
         }
+    }
+}
+
+impl Storage for Places {
+    fn keeps(&self, _: &File) -> bool {
+        true
+    }
+
+    fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>, Failure> {
+        if self.buckets.keeps(file) { self.buckets.open(file) } else { self.folders.open(file) }
     }
 }
 

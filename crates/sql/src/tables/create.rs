@@ -11,14 +11,14 @@ use itertools::Itertools;
 use pivotwell_catalog::{Actor, Statistics, TableDefinition};
 use pivotwell_dialect::{BaseType, PROVISIONAL_NUMERIC, SqlType, UNSTATED_FORMAT, folded, plan};
 use pivotwell_formats::scan::{Rules, names_a_period};
-use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
+use pivotwell_protocol::{Bytes, Error, File, Format, JsonLines, Result, Rows, SqlState};
 
 use super::ddl::written_name;
 use super::footer::{Density, Footer};
 use super::listing::Lister;
 use super::options::Options;
 use super::search::{Search, is_named_as_a_mark};
-use super::{Tables, csv, hive, iceberg, schema};
+use super::{Tables, csv, delta, hive, iceberg, schema};
 use crate::statistics;
 
 /// Of a table with more files, the columns are those of the newest and of a sample of the rest.
@@ -40,6 +40,7 @@ pub struct Stated<'a> {
     /// Whether it has these options, rather than leaving their defaults.
     pub delimiter: bool,
     pub header: bool,
+    pub other_keys: bool,
 }
 
 impl Tables {
@@ -88,6 +89,7 @@ impl Tables {
             partitioned_by: &command.table_partition_cols,
             delimiter: options.take("delimiter").is_some(),
             header: options.take_header().is_some(),
+            other_keys: options.take("other_keys").is_some(),
         };
         let first = define(&mut table, stated, &lister).await?;
         table.schema = with_rules(&table, &written.columns);
@@ -155,6 +157,7 @@ pub async fn define(
 ) -> Result<Statistics> {
     match table.format.clone() {
         Format::Iceberg(_) => iceberg::define(table, lister).await,
+        Format::Delta { .. } => delta::define(table, lister).await,
         Format::Csv(dialect) => csv::define(table, dialect, &stated, lister).await,
         Format::Parquet { .. } => define_parquet(table, stated.partitioned_by, lister).await,
     }
@@ -333,10 +336,15 @@ fn format_of(command: &CreateExternalTable, location: &str) -> Result<Format> {
         "CSV" => Format::Csv(
             options.csv(pivotwell_protocol::Csv { header: true, ..Default::default() })?,
         ),
+        "JSON" | "JSONL" | "NDJSON" => {
+            let ignores_other_keys = !command.schema.fields().is_empty();
+            Format::Csv(options.json(JsonLines { ignores_other_keys })?)
+        }
+        "DELTA" => options.delta()?,
         "ICEBERG" => Format::Iceberg(options.iceberg()?),
         other => {
             return Err(Error::unsupported(format!("STORED AS {other}"))
-                .with_hint("External tables are STORED AS PARQUET, ICEBERG or CSV."));
+                .with_hint("External tables are STORED AS PARQUET, ICEBERG, DELTA, CSV or JSON."));
         }
     };
     if !command.table_partition_cols.is_empty() && format != Format::default() {

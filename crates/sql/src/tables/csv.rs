@@ -1,4 +1,4 @@
-//! CSV files as a table, which is how they are loaded.
+//! Files of CSV or of JSON lines as a table, which is how they are loaded.
 //!
 //! Files with headers are matched by name, by the worker that reads each.
 //!
@@ -9,6 +9,7 @@ mod empty;
 mod folders;
 mod growth;
 mod header;
+mod json;
 mod title;
 
 use std::collections::HashSet;
@@ -29,9 +30,9 @@ use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, SqlState, TextPart};
 use pivotwell_runtime::batch::is_json;
 use pivotwell_runtime::numerics::is_plain_numeric;
-use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
+use super::apart;
 use super::create::{Stated, without_hidden_folders};
 use super::listing::{Columns, Lister};
 use super::schema::column_type;
@@ -59,11 +60,34 @@ pub async fn define(
     let sample = Sample::of(&files, &csv, &lister.places).await?;
     csv.is_inferred = table.schema.fields().is_empty();
     csv.quotes_whole_fields = !table.declared;
+    table.schema = match csv.json {
+        Some(_) => {
+            let is_checked = !stated.other_keys && !table.declared;
+            json::columns(&table.schema, is_checked, &mut files, &csv, &lister.places).await?
+        }
+        None => columns(table, &mut csv, stated, &mut files, lister).await?,
+    };
+    (table.schema, table.format) = (readable(&table.schema)?, Format::Csv(csv));
+    let size: Bytes = files.iter().map(|file| file.size).sum();
+    let columns = table.schema.fields().len() as u64;
+    let value_bytes = std::iter::repeat(Bytes(size.0 / columns.max(1)));
+    Ok(statistics::from_footers(&table.schema, sample.rows_in(size), value_bytes))
+}
+
+/// Also sets the names that the files have for them.
+async fn columns(
+    table: &TableDefinition,
+    csv: &mut Csv,
+    stated: &Stated<'_>,
+    files: &mut [File],
+    lister: &Lister,
+) -> Result<SchemaRef> {
+    let mut schema = table.schema.clone();
     // Whether a load goes by position depends on every header.
     let most = if table.declared && csv.header { usize::MAX } else { MOST_SURVEYED_FILES };
-    let surveys = Survey::of_some(&files, most, &csv, &lister.places).await?;
-    let in_folders = folders::columns(table, &csv, &mut files, &surveys)?;
-    let in_files = table.schema.fields().iter().filter(|it| in_folders.find(it.name()).is_none());
+    let surveys = Survey::of_some(files, most, csv, &lister.places).await?;
+    let in_folders = folders::columns(table, csv, files, &surveys)?;
+    let in_files = schema.fields().iter().filter(|it| in_folders.find(it.name()).is_none());
     let mut in_files = Arc::new(Schema::new(in_files.cloned().collect_vec()));
     if csv.header {
         surveys.iter().try_for_each(|it| it.title.check_for(&in_files, &it.file))?;
@@ -75,25 +99,21 @@ pub async fn define(
     }
     if !stated.header && !table.declared {
         surveys.iter().filter(|_| csv.is_inferred).try_for_each(|it| it.title.check(&it.file))?;
-        header::check(&in_files, &surveys, &files, &csv)?;
+        header::check(&in_files, &surveys, files, csv)?;
     }
     if csv.is_inferred {
         in_files = infer(Vec::new(), &surveys)?;
-        table.schema = Arc::new(Schema::new([&in_files.fields()[..], &in_folders].concat()));
+        schema = Arc::new(Schema::new([&in_files.fields()[..], &in_folders].concat()));
         lister.remembered.footers.note_seen(surveys.iter().map(|it| &*it.file));
     }
-    table.schema = folders::mark(&table.schema, &in_folders);
+    schema = folders::mark(&schema, &in_folders);
     if csv.header {
         let names = names_in_files(&in_files, table.declared, &surveys)?;
-        csv.names = folders::among(names, &table.schema);
+        csv.names = folders::among(names, &schema);
         let mut named = surveys.iter().filter(|_| !csv.names.is_empty());
         named.try_for_each(|it| places_in(&it.names, &csv.names, &[], &it.file).map(drop))?;
     }
-    (table.schema, table.format) = (readable(&table.schema)?, Format::Csv(csv));
-    let size: Bytes = files.iter().map(|file| file.size).sum();
-    let columns = table.schema.fields().len() as u64;
-    let value_bytes = std::iter::repeat(Bytes(size.0 / columns.max(1)));
-    Ok(statistics::from_footers(&table.schema, sample.rows_in(size), value_bytes))
+    Ok(schema)
 }
 
 /// Each part of a large file is listed as a file of its own.
@@ -105,7 +125,7 @@ pub async fn list(
 ) -> Result<Vec<ListedFile>> {
     let table = &pinned.definition;
     let files = find(table, csv, Search::for_scans(table, &[]), lister).await?;
-    if columns == Columns::All && csv.is_inferred {
+    if columns == Columns::All && csv.is_inferred && csv.json.is_none() {
         growth::look_for_columns(pinned, csv, &files, lister).await?;
     }
     let sample = Sample::of(&files, csv, &lister.places).await?;
@@ -142,7 +162,7 @@ async fn find(
         COMPRESSED.iter().any(|it| extension.eq_ignore_ascii_case(it))
     };
     match files.iter().find(is_packed) {
-        Some(file) => Err(Error::unsupported("this kind of compressed CSV")
+        Some(file) => Err(Error::unsupported("this kind of compressed text")
             .with_hint(format!("Unpack {} first, or compress it with gzip.", file.location))),
         None => Ok(files),
     }
@@ -180,9 +200,10 @@ pub(super) fn listed(rows: Rows, file: File) -> ListedFile {
 /// The same columns, in the types in which they are decoded.
 pub(super) fn readable(schema: &Schema) -> Result<SchemaRef> {
     let fields = schema.fields().iter().map(|field| match column_type(field.data_type()) {
-        nested if !has_text(&nested) => {
-            Err(Error::unsupported(format!("the type of column \"{}\" in CSV", field.name())))
-        }
+        nested if !has_text(&nested) => Err(Error::unsupported(format!(
+            "the type of column \"{}\" in CSV or JSON",
+            field.name()
+        ))),
         plain => Ok(Rules::of(field).on(&Field::new(field.name(), plain, true))),
     });
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
@@ -221,6 +242,15 @@ impl Sample {
     }
 }
 
+/// Files from all over the list, and the newest, which has any column that was added.
+fn some_of(files: &[File], most: usize) -> Vec<Arc<File>> {
+    let files = files.iter().filter(|file| file.size.0 > 0).collect_vec();
+    let spread = files.iter().step_by(files.len().div_ceil(most).max(1));
+    let newest = files.iter().max_by_key(|file| file.modified_ns);
+    let chosen = spread.chain(newest).unique_by(|file| &file.location);
+    chosen.map(|&file| Arc::new(file.clone())).collect()
+}
+
 /// The start of a file that is not empty.
 struct Survey {
     file: Arc<File>,
@@ -234,19 +264,14 @@ struct Survey {
 }
 
 impl Survey {
-    /// Of files from all over the list, and of the newest, which has any column that was added.
     async fn of_some(
         files: &[File],
         most: usize,
         csv: &Csv,
         places: &Arc<Places>,
     ) -> Result<Vec<Self>> {
-        let files = files.iter().filter(|file| file.size.0 > 0).collect_vec();
-        let spread = files.iter().step_by(files.len().div_ceil(most).max(1));
-        let newest = files.iter().max_by_key(|file| file.modified_ns);
-        let chosen = spread.chain(newest).unique_by(|file| &file.location).collect_vec();
+        let chosen = some_of(files, most);
         let bytes = if csv.is_inferred { SURVEYED_BYTES / chosen.len().max(1) as u64 } else { 0 };
-        let chosen = chosen.into_iter().map(|&file| Arc::new(file.clone())).collect_vec();
         let (csv, places) = (csv.clone(), places.clone());
         let is_inferred = csv.is_inferred;
         let survey = move |file| apart(Self::of(file, bytes, csv.clone(), places.clone()));
@@ -322,18 +347,6 @@ impl Survey {
         let numbered = (1..=first.len()).map(|number| format!("column_{number}"));
         self.names = if is_header { first } else { numbered.collect() };
     }
-}
-
-/// Runs work that computes much between its waits on a thread of its own.
-async fn apart<T: Send + 'static>(
-    work: impl Future<Output = Result<T>> + Send + 'static,
-) -> Result<T> {
-    let abandoned = CancellationToken::new();
-    let _on_leaving = abandoned.clone().drop_guard();
-    let (work, runtime) =
-        (abandoned.run_until_cancelled_owned(work), tokio::runtime::Handle::current());
-    let outcome = tokio::task::spawn_blocking(move || runtime.block_on(work)).await;
-    outcome.map_err(Error::internal)?.unwrap_or_else(|| Err(Error::cancelled()))
 }
 
 /// The `known` columns, and then the others of all files, in the order in which they first appear. Of the

@@ -7,9 +7,9 @@
 
 mod columns;
 mod deletes;
+mod equality;
 mod extents;
 mod login;
-mod memory;
 mod normal_form;
 mod predicate;
 mod storage;
@@ -29,6 +29,7 @@ use iceberg::spec::{DataFileFormat, SnapshotRef, TableMetadataRef};
 use iceberg::table::Table;
 use iceberg::{Catalog, CatalogBuilder, ErrorKind, Runtime, TableIdent};
 use iceberg_catalog_rest::{RestCatalog, RestCatalogBuilder};
+use itertools::izip;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use pivotwell_catalog::{Statistics, TableDefinition};
@@ -38,11 +39,12 @@ use tokio::sync::OnceCell;
 
 use self::extents::Extents;
 use self::login::{Login, Reach};
-use self::memory::Reserve;
 use self::normal_form::NormalForm;
-use super::access::{Place, Places};
+use super::access::Places;
+use super::deletion_vector;
 use super::listing::{Lister, Pruned, Selection};
 use super::listing_room::FileTally;
+use super::reserve::Reserve;
 use crate::statistics;
 
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(20);
@@ -66,6 +68,7 @@ struct Version {
     /// nothing has been written yet.
     snapshot: Option<(SnapshotRef, Table)>,
     deletes: deletes::Cache,
+    equality_deletes: equality::Cache,
     extents: Arc<Extents>,
     /// Set once the manifest list has been read, and found fit. Says whether its bounds may rule out files.
     may_prune: OnceCell<bool>,
@@ -104,7 +107,8 @@ impl Version {
         };
         let snapshot = snapshot.map(in_normal_form).transpose()?;
         let (deletes, may_prune) = (deletes::Cache::new(reserve), OnceCell::new());
-        Ok(Self { metadata, schema, form, snapshot, deletes, extents, may_prune })
+        let equality_deletes = equality::Cache::default();
+        Ok(Self { metadata, schema, form, snapshot, deletes, equality_deletes, extents, may_prune })
     }
 }
 
@@ -171,23 +175,22 @@ impl Snapshot {
         let predicate = predicate::of(filters, &self.0.schema, &self.0.form, &self.0.metadata);
         let narrowed = predicate.is_some();
         let tasks = lister.in_room(|tally| self.tasks(predicate.clone(), tally)).await?;
-        let deleted = self.0.deletes.of(&tasks, &lister.places).await?;
-        let files = tasks.iter().zip(deleted).map(|(task, deleted)| {
-            let location = match lister.places.locate(task.data_file_path())? {
-                Place::Local(path) => Place::Local(lister.places.allowed.resolve(&path)?),
-                object => object,
-            };
+        let files = tasks.iter().map(|task| {
             Ok(File {
-                location: location.to_string(),
+                location: lister.places.allowed_location(task.data_file_path())?,
                 size: Bytes(task.file_size_in_bytes()),
                 generation: self.generation(task),
                 nominal_rows: task.record_count().map(Rows),
                 constants: columns::constants(task, &self.0.schema),
-                deleted,
                 ..File::default()
             })
         });
-        let files = files.collect::<Result<Vec<_>>>()?;
+        let mut files = files.collect::<Result<Vec<_>>>()?;
+        let by_position = self.0.deletes.of(&tasks, &lister.places).await?;
+        let by_key = self.0.equality_deletes.of(&tasks, &files, &self.0, &lister.places).await?;
+        for (file, by_position, by_key) in izip!(&mut files, by_position, by_key) {
+            file.deleted = deletion_vector::for_file(&(by_position | by_key))?;
+        }
         let rows: u64 = tasks.iter().filter_map(FileScanTask::record_count).sum();
         // Scans share a list that is whole, so only the lack of a predicate may say that it is.
         let pruned = match self.total("records") {

@@ -23,7 +23,7 @@ use super::footer::{Footers, MeasuredFile};
 use super::growth::Growth;
 use super::listing_room::{FileTally, LISTING_ROOM};
 use super::search::{self, Search};
-use super::{csv, databricks, iceberg, keys, walk};
+use super::{csv, databricks, delta, iceberg, keys, walk};
 
 /// So many are in memory while they are read only for their columns.
 const FOOTERS_AT_ONCE: usize = 1024;
@@ -82,6 +82,7 @@ pub enum Columns {
 pub struct Remembered {
     pub footers: Footers,
     pub iceberg: iceberg::Loaded,
+    pub delta: delta::Loaded,
     commits: databricks::Commits,
     /// How many files it had when all were last listed.
     pub files: Mutex<Option<u64>>,

@@ -62,6 +62,7 @@ impl Manager {
             Self::StreamingSink => "the sink of a Spark stream",
         };
         let hint = match self {
+            Self::Delta => "Read it through its log, with STORED AS DELTA.",
             Self::Iceberg => "Read it through its catalog, with STORED AS ICEBERG.",
             Self::IcebergData => {
                 "Read it through its catalog, with STORED AS ICEBERG. If these are copies whose rows \

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use pivotwell_formats::csv::encoding_named;
-use pivotwell_protocol::{Csv, Error, Iceberg, Result, SqlState};
+use pivotwell_protocol::{Csv, Error, Format, Iceberg, JsonLines, Result, SqlState};
 
 pub struct Options(BTreeMap<String, String>);
 
@@ -26,7 +26,8 @@ impl Options {
 
     /// The format of a `location` for which none is stated. A folder is Parquet, and `.tsv` CSV with tabs.
     pub fn format_by_extension(&mut self, location: &str) -> String {
-        match extension(location).map(str::to_lowercase).as_deref() {
+        let location = location.to_lowercase();
+        match extension(location.strip_suffix(".gz").unwrap_or(&location)) {
             Some("tsv") => {
                 self.0.entry("delimiter".into()).or_insert("\t".into());
                 "csv".into()
@@ -66,6 +67,25 @@ impl Options {
             return Err(invalid("the delimiter, the quote and the NULL text overlap".into()));
         }
         Ok(Csv { quote, escape, ..usual })
+    }
+
+    /// JSON lines, which are read as CSV is. What no option says is as `usual`.
+    pub fn json(&mut self, usual: JsonLines) -> Result<Csv> {
+        let json = match self.take("other_keys").map(|it| it.to_lowercase()).as_deref() {
+            None => usual,
+            Some("ignore") => JsonLines { ignores_other_keys: true },
+            Some("refuse") => JsonLines { ignores_other_keys: false },
+            Some(_) => return Err(invalid("other_keys must be 'ignore' or 'refuse'".into())),
+        };
+        let encoding = self.take("encoding").map(|it| encoding_named(&it)).transpose()?;
+        Ok(Csv { json: Some(json), encoding: encoding.unwrap_or_default(), ..Csv::default() })
+    }
+
+    pub fn delta(&mut self) -> Result<Format> {
+        let version = self.take("version").map(|it| {
+            it.parse().map_err(|_| invalid(format!("\"{it}\" is not the number of a version")))
+        });
+        Ok(Format::Delta { version: version.transpose()? })
     }
 
     fn byte(&mut self, name: &str, default: u8) -> Result<u8> {

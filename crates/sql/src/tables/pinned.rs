@@ -16,11 +16,11 @@ use pivotwell_formats::scan::{PARTITION, Rules};
 use pivotwell_planner::query::TableSnapshot;
 use pivotwell_protocol::Format;
 
-use super::iceberg::Snapshot;
 use super::listing::{self, Columns, Lister, Selection};
 use super::refusals::Refusals;
 use super::remote::RemoteFiles;
 use super::schema::DECLARED;
+use super::snapshot::Snapshot;
 use pivotwell_executor::program;
 
 pub(super) const AUDITOR: Auditor = Auditor(|scan, filters| {
@@ -124,7 +124,7 @@ impl PinnedTable {
         &self.table.statistics
     }
 
-    /// Those of an Iceberg table.
+    /// Those of an Iceberg or a Delta table.
     pub(super) fn columns_with_ids(&self) -> pivotwell_protocol::Result<Option<SchemaRef>> {
         let Files::InSnapshot(snapshot, _) = &*self.files else { return Ok(None) };
         snapshot.columns_with_ids().map(Some)
@@ -176,7 +176,7 @@ impl PinnedTable {
                 return Ok(program::Table::Csv { schema, csv });
             }
             Format::Parquet { partitions } => &partitions[..],
-            Format::Iceberg(_) => &[],
+            Format::Iceberg(_) | Format::Delta { .. } => &[],
         };
         let schema = match &*self.files {
             Files::InSnapshot(snapshot, _) => snapshot.columns_with_ids()?,

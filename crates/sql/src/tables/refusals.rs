@@ -26,7 +26,7 @@ impl Refusals {
             }
             Format::Csv(_) => return Self::Anywhere,
             _ if table.declared => return Self::Anywhere,
-            Format::Parquet { .. } | Format::Iceberg(_) => {}
+            Format::Parquet { .. } | Format::Iceberg(_) | Format::Delta { .. } => {}
         }
         let mut suspects = match suspect_ends(field.data_type()) {
             Some([low, high]) => vec![value.clone().lt_eq(low), value.clone().gt_eq(high)],

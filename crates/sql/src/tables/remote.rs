@@ -117,6 +117,8 @@ pub struct Outline {
     pub bytes: pivotwell_protocol::Bytes,
     /// That of an external table has no rules and no keys.
     pub layout: Layout,
+    /// The location and the format of an external table.
+    pub files: Option<(String, pivotwell_protocol::Format)>,
 }
 
 /// A [`Lowered`] query on its way to the coordinator.

@@ -125,6 +125,9 @@ pub struct Search {
 impl Search {
     pub fn for_new_table(format: &Format) -> Self {
         let format = match format {
+            Format::Csv(csv) if csv.json.is_some() => {
+                ("JSON", &["json", "jsonl", "ndjson", "gz", "zst", "bz2"][..])
+            }
             Format::Csv(_) => ("CSV", &["csv", "tsv", "txt", "tbl", "gz", "zst", "bz2"][..]),
             _ => ("Parquet", &["parquet", "parq", "pq"][..]),
         };

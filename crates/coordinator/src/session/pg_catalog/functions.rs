@@ -5,15 +5,15 @@
 mod bound;
 mod privileges;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::ScalarValue;
 use pivotwell_catalog::RelationKind;
-use pivotwell_dialect::{CATALOG, quote_name};
+use pivotwell_dialect::{CATALOG, Json, is_plain_numeric, quote_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::snapshot::{Assignment, Relation, Snapshot};
-use super::tables::{PROCEDURES, Procedure, procedure_oid, types};
-use super::{PG_CATALOG, keys, rights};
+use super::tables::{PROCEDURES, Procedure, declared, procedure_oid, types};
+use super::{PG_CATALOG, definitions, keys, rights};
 use crate::pg_types::postgres_type;
 use crate::session::activity::SignalKind;
 use crate::session::variables::SERVER_VERSION;
@@ -133,6 +133,7 @@ static FUNCTIONS: &[Function] = &[
         let Some(RelationKind::View(links)) = kind else { return Ok(None) };
         Ok(call.snapshot.host.tables.view(&links.body)?.map(|it| it.definition.clone()))
     }),
+    text("pg_get_tabledef", |call| call.relation(0).map_or(Ok(None), |it| definitions::of(call.snapshot, it))),
     text("pg_get_constraintdef", |call| Ok(call.relation(0).and_then(keys::constraint_definition))),
     text("pg_get_indexdef", |call| {
         let column = call.number(1).and_then(|it| it.try_into().ok()).unwrap_or(0);
@@ -221,6 +222,27 @@ fn set_config(call: &Call, if_any_row: bool) -> Result<Option<String>> {
 
 fn name_of_type(data_type: &DataType) -> Result<Option<String>> {
     type_name(postgres_type(data_type).oid().into(), None)
+}
+
+/// A column's type, as `CREATE TABLE` has it.
+pub fn declared_name(column: &Field) -> Result<String> {
+    let has_parts =
+        |it: &DataType| it.is_nested() && Json::of(it).is_none() && !is_plain_numeric(it);
+    Ok(match column.data_type() {
+        own @ DataType::Struct(fields) if has_parts(own) => {
+            let part = |it: &Field| Ok(format!("{} {}", quote_name(it.name()), declared_name(it)?));
+            let parts: Result<Vec<_>> = fields.iter().map(|it| part(it)).collect();
+            format!("struct({})", parts?.join(", "))
+        }
+        DataType::Map(entry, _) if let DataType::Struct(pair) = entry.data_type() => {
+            format!("map({}, {})", declared_name(&pair[0])?, declared_name(&pair[1])?)
+        }
+        DataType::List(item) if has_parts(item.data_type()) => declared_name(item)? + "[]",
+        _ => {
+            let (own, modifier) = declared(column);
+            type_name(own.oid().into(), Some(modifier.into()))?.unwrap_or_default()
+        }
+    })
 }
 
 fn type_name(oid: i64, modifier: Option<i64>) -> Result<Option<String>> {

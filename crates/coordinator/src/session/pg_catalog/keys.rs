@@ -147,7 +147,7 @@ pub fn constraints(snapshot: &Snapshot) -> Columns {
 pub fn defaults(snapshot: &Snapshot) -> Columns {
     let all = || {
         snapshot.relations.iter().flat_map(|(oid, table)| {
-            let rules = table.rules.iter().zip(1_i64..);
+            let rules = table.layout.rules.iter().zip(1_i64..);
             rules.filter_map(|(rule, number)| Some((*oid, number, rule.default.as_ref()?)))
         })
     };

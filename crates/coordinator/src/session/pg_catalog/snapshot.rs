@@ -9,11 +9,11 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use pivotwell_catalog::{
-    Actor, ColumnRule, Constraints, Directory, Principal, RelationEntry, RelationId, RelationKind,
+    Actor, Constraints, Directory, Layout, Principal, RelationEntry, RelationId, RelationKind,
     RoleId, SchemaEntry, WrittenName,
 };
 use pivotwell_dialect::{CATALOG, StartTimes, to_error};
-use pivotwell_protocol::{Error, Identity, Result};
+use pivotwell_protocol::{Error, Format, Identity, Result};
 use pivotwell_sql::system::SYSTEM;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -72,8 +72,10 @@ pub struct Relation {
     pub is_view: bool,
     pub rows: u64,
     pub bytes: u64,
-    /// One for each column of a stored table.
-    pub rules: Vec<ColumnRule>,
+    /// Of a stored table.
+    pub layout: Layout,
+    /// The location and the format of an external table.
+    pub files: Option<(String, Format)>,
     pub has_keys: bool,
     /// Set if it is an index.
     pub key: Option<Key>,
@@ -158,7 +160,7 @@ impl Snapshot {
                     if directory.is_open_to(&who, entry) {
                         (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
                     }
-                    added.rules = table.layout.rules.clone();
+                    (added.layout, added.files) = (table.layout.clone(), table.files.clone());
                     keyed.push((self.relation_oids[&entry.id], &table.layout.constraints));
                 }
                 RelationKind::View(links) if let Some(body) = bodies.get(&links.body) => {
@@ -253,7 +255,8 @@ impl Snapshot {
             is_view: false,
             rows: 0,
             bytes: 0,
-            rules: vec![],
+            layout: Layout::default(),
+            files: None,
             has_keys: false,
             key: None,
         })

@@ -284,8 +284,11 @@ fn attributes(snapshot: &Snapshot) -> Columns {
     };
     let types = || all().map(|(_, (field, _))| declared(field).0);
     let modifiers = all().map(|(_, (field, _))| declared(field).1);
-    let rules =
-        || all().map(|(oid, (_, number))| snapshot.relations[&oid].rules.get(number as usize - 1));
+    let rules = || {
+        all().map(|(oid, (_, number))| {
+            snapshot.relations[&oid].layout.rules.get(number as usize - 1)
+        })
+    };
     vec![
         ("attrelid", numbers(all().map(|(oid, _)| oid))),
         ("attname", texts(all().map(|(_, (field, _))| field.name()))),

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::folded;
 use pivotwell_formats::csv::has_single_bytes;
-use pivotwell_protocol::{Csv, Error, File, Format, Result, SqlState};
+use pivotwell_protocol::{Csv, Error, File, Format, JsonLines, Result, SqlState};
 use pivotwell_sql::tables::{ForcedColumns, Options, extension};
 use serde::{Deserialize, Serialize};
 
@@ -90,8 +90,9 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
         if forced != ForcedColumns::default() {
             return Err(Error::unsupported("FORCE_NULL in COPY TO"));
         }
-        if csv.iter().any(|it| it.is_text_format || it.header_must_match || !it.encoding.is_empty())
-        {
+        let is_only_read =
+            |it: &Csv| it.is_text_format || it.header_must_match || it.json.is_some();
+        if csv.iter().any(|it| is_only_read(it) || !it.encoding.is_empty()) {
             return Err(Error::unsupported("this format for COPY TO a file")
                 .with_hint("Add (FORMAT csv) or (FORMAT parquet). Text is written in UTF-8."));
         }
@@ -112,7 +113,7 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
         (LoadSource::Location(location), format)
     };
     if forced != ForcedColumns::default()
-        && !matches!(&format, Format::Csv(it) if !it.is_text_format)
+        && !matches!(&format, Format::Csv(it) if !it.is_text_format && it.json.is_none())
     {
         return Err(Error::unsupported("FORCE_NULL or FORCE_NOT_NULL for another format than CSV"));
     }
@@ -139,12 +140,12 @@ fn format_of_files(parser: &mut Parser, location: &str) -> Result<(Format, Force
     let by_name = extension(location.strip_suffix(".gz").unwrap_or(&location));
     let name = given.format.take().unwrap_or(by_name.unwrap_or("parquet").into());
     let format = match &*name {
-        "csv" | "tsv" | "text" => Format::Csv(given.dialect(&name)?),
+        "csv" | "tsv" | "text" | "json" | "jsonl" | "ndjson" => Format::Csv(given.dialect(&name)?),
         "parquet" | "parq" | "pq" => Format::default(),
         other => {
             let message = format!("COPY format \"{other}\" is not supported for files");
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-                .with_hint("Add (FORMAT csv) or (FORMAT parquet)."));
+                .with_hint("Add (FORMAT csv), (FORMAT json) or (FORMAT parquet)."));
         }
     };
     given.options.finish().map(|()| (format, given.forced))
@@ -171,6 +172,9 @@ impl Given {
     }
 
     fn dialect(&mut self, format: &str) -> Result<Csv> {
+        if format.contains("json") {
+            return self.options.json(JsonLines::default());
+        }
         let header_must_match = self.options.take_if("header", "match");
         let usual = Csv {
             header: self.is_stored_as || header_must_match,
@@ -189,12 +193,12 @@ impl Given {
 
     fn for_client(mut self, format: &str) -> Result<(Format, ForcedColumns)> {
         match format {
-            "csv" | "text" => {}
+            "csv" | "text" | "json" => {}
             "binary" => std::mem::replace(&mut self.options, Options::new([])).finish()?,
             _ => {
                 let message = format!("COPY format \"{format}\" not recognized");
                 return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
-                    .with_hint("A client can send text, csv or binary."));
+                    .with_hint("A client can send text, csv, json or binary."));
             }
         }
         let csv = self.dialect(format)?;

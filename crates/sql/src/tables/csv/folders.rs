@@ -47,7 +47,7 @@ pub(super) fn columns(
 }
 
 /// A scan enters a folder such as `_day=1` only if it gives the table a column.
-fn check_are_entered(files: &[File], in_folders: &Fields) -> Result<()> {
+pub(super) fn check_are_entered(files: &[File], in_folders: &Fields) -> Result<()> {
     let mut names =
         files.iter().flat_map(|file| file.constants.iter().map(move |it| (file, &it.0)));
     let hidden = names.find(|(_, name)| name.starts_with('_') && in_folders.find(name).is_none());

@@ -46,6 +46,22 @@ pub fn with_ids(schema: &Schema, table: &TableMetadata) -> Result<SchemaRef> {
     Ok(Arc::new(Columns::new(fields.collect_vec())))
 }
 
+/// Those with these ids, each as [`with_ids`] has it. One that has been dropped has its last type.
+pub fn by_ids(ids: &[i32], schema: &Schema, table: &TableMetadata) -> Result<SchemaRef> {
+    let newest_first = table.schemas_iter().sorted_by_key(|it| -it.schema_id()).collect_vec();
+    let column = |id: &i32| {
+        let mut schemas = [schema].into_iter().chain(newest_first.iter().map(|it| &***it));
+        let (schema, at) = schemas.find_map(|schema| {
+            Some((schema, schema.as_struct().fields().iter().position(|it| it.id == *id)?))
+        })?;
+        Some(with_ids(schema, table).map(|it| it.fields()[at].clone()))
+    };
+    match ids.iter().map(column).collect::<Option<Result<Vec<_>>>>() {
+        Some(columns) if !ids.is_empty() => Ok(Arc::new(Columns::new(columns?))),
+        _ => Err(Error::unsupported("an equality delete by anything but whole columns")),
+    }
+}
+
 /// By id, the names of fields in files that have no ids, if the table has any such.
 type MappedNames<'a> = Option<&'a HashMap<i32, String>>;
 

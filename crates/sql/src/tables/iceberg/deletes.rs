@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use iceberg::scan::{FileScanTask, FileScanTaskDeleteFile};
 use iceberg::spec::{
@@ -19,16 +19,15 @@ use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderB
 use pivotwell_protocol::{Error, Result, SqlState};
 use roaring::{MultiOps, RoaringTreemap};
 
-use super::memory::Reserve;
 use super::unreadable;
 use crate::tables::access::Places;
+use crate::tables::deletion_vector::{self, Outcome};
+use crate::tables::reserve::Reserve;
 
-const EQUALITY_DELETE: &str = "an equality delete";
+pub const COMPACT: &str =
+    "Compact the table, as with Spark's rewrite_data_files or Trino's optimize.";
 const FILES_AT_ONCE: usize = 16;
 const LARGEST_FILE: pivotwell_protocol::Bytes = pivotwell_protocol::Bytes::mib(1024);
-const VECTOR_MAGIC: &[u8] = b"\xd1\xd3\x39\x64";
-
-type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 /// By the location of the data file.
 type Positions = HashMap<String, RoaringTreemap>;
@@ -48,11 +47,9 @@ fn key(file: &FileScanTaskDeleteFile) -> Key {
 pub fn check(file: &FileScanTaskDeleteFile) -> Result<()> {
     let what = match (file.file_type, file.file_format) {
         _ if file.key_metadata.is_some() => "encryption".to_owned(),
-        (DataContentType::PositionDeletes, DataFileFormat::Parquet | DataFileFormat::Puffin) => {
-            return Ok(());
-        }
-        (DataContentType::PositionDeletes, other) => format!("a delete file in the format {other}"),
-        _ => EQUALITY_DELETE.into(),
+        (_, DataFileFormat::Parquet) => return Ok(()),
+        (DataContentType::PositionDeletes, DataFileFormat::Puffin) => return Ok(()),
+        (_, other) => format!("a delete file in the format {other}"),
     };
     Err(refusal(&what, &file.file_path))
 }
@@ -74,16 +71,14 @@ pub async fn check_global(
         let manifest = table.manifest_reader().read(file).await.map_err(unreadable)?;
         let mut live = manifest.entries().iter().filter(|entry| entry.is_alive());
         if let Some(found) = live.find(|it| it.content_type() == DataContentType::EqualityDeletes) {
-            return Err(refusal(EQUALITY_DELETE, found.file_path()));
+            return Err(refusal("an equality delete under void partitions", found.file_path()));
         }
     }
     Ok(())
 }
 
 fn refusal(what: &str, location: &str) -> Error {
-    Error::unsupported(what)
-        .with_detail(format!("See {location}."))
-        .with_hint("Compact the table, as with Spark's rewrite_data_files or Trino's optimize.")
+    Error::unsupported(what).with_detail(format!("See {location}.")).with_hint(COMPACT)
 }
 
 impl Cache {
@@ -91,9 +86,10 @@ impl Cache {
         Self { known: Mutex::default(), reserve }
     }
 
-    /// For each task, what [`File::deleted`](pivotwell_protocol::File::deleted) must be.
-    pub async fn of(&self, tasks: &[FileScanTask], places: &Places) -> Result<Vec<Bytes>> {
+    /// For each task, the rows that are deleted by their positions.
+    pub async fn of(&self, tasks: &[FileScanTask], places: &Places) -> Result<Vec<RoaringTreemap>> {
         let files = tasks.iter().flat_map(FileScanTask::deletes).unique_by(|file| key(file));
+        let files = files.filter(|file| file.file_type != DataContentType::EqualityDeletes);
         let unread = files.filter(|file| !self.known.lock().contains_key(&key(file))).cloned();
         let unread = unread.into_group_map_by(|file| file.file_path.clone());
         let reads =
@@ -103,14 +99,9 @@ impl Cache {
         let known = self.known.lock();
         let deleted = tasks.iter().map(|task| {
             let files = task.deletes().iter().filter_map(|file| known.get(&key(file)));
-            let all = files.filter_map(|positions| positions.get(task.data_file_path())).union();
-            let mut bitmap = Vec::new();
-            if !all.is_empty() {
-                all.serialize_into(&mut bitmap).map_err(Error::internal)?;
-            }
-            Ok(bitmap.into())
+            files.filter_map(|positions| positions.get(task.data_file_path())).union()
         });
-        deleted.collect()
+        Ok(deleted.collect())
     }
 
     /// One file may hold the vectors of many data files.
@@ -138,18 +129,10 @@ impl Cache {
     }
 }
 
-/// A vector is its length, a mark and a bitmap, and the checksum of those two.
 fn decode_vector(file: &[u8], part: &FileScanTaskDeleteFile) -> Outcome<Positions> {
-    let vector = part.content_offset.and_then(|start| file.get(start as usize..));
-    let (mut vector, data_file) =
-        vector.zip(part.referenced_data_file.clone()).ok_or("It lacks a vector.")?;
-    let length = vector.try_get_u32()? as usize;
-    let marked = vector.split_off(..length).ok_or("It is cut short.")?;
-    if vector.try_get_u32()? != crc32fast::hash(marked) {
-        return Err("A vector does not match its checksum.".into());
-    }
-    let bitmap = marked.strip_prefix(VECTOR_MAGIC).ok_or("It lacks a vector.")?;
-    Ok(Positions::from([(data_file, RoaringTreemap::deserialize_from(bitmap)?)]))
+    let (start, data_file) =
+        part.content_offset.zip(part.referenced_data_file.clone()).ok_or("It lacks a vector.")?;
+    Ok(Positions::from([(data_file, deletion_vector::decode_at(file, start as usize)?)]))
 }
 
 fn decode(bytes: Bytes) -> Outcome<Positions> {

@@ -17,9 +17,9 @@ use iceberg::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use super::extents::Extents;
-use super::memory::Reserve;
 use super::normal_form::{Bounds, NormalForm, Outcome, manifest_list};
 use crate::tables::access::Places;
+use crate::tables::reserve::Reserve;
 
 const LARGEST_FILE: pivotwell_protocol::Bytes = pivotwell_protocol::Bytes::mib(256);
 

@@ -316,6 +316,8 @@ fn outline(table: &Table, layout: Option<Layout>) -> Outline {
         rows: table.statistics.rows,
         bytes: table.statistics.bytes,
         layout,
+        files: (!table.definition.is_stored())
+            .then(|| (table.definition.location.clone(), table.definition.format.clone())),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Bounds the memory that a coordinator spends on decoding a table's manifests and delete files.
+//! Bounds the memory that a coordinator spends on decoding a table's manifests, checkpoints and delete files.
 //!
 //! They are compressed, so a few bytes can stand for any number. A file may take a multiple of its
 //! size. Beyond that, all files of one version of a table draw on one reserve, for good.
