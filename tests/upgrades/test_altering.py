@@ -36,7 +36,7 @@ def test_an_old_nul_outlasts_changes_of_other_columns(tmp_path):
         for sql, error in [
             ("UPDATE t SET kg = kg + 1", None),
             (
-                "MERGE INTO t USING (VALUES (1)) v (n) ON id = n WHEN MATCHED THEN UPDATE SET kg = 0",
+                "MERGE INTO t USING (SELECT 1) v ON id = 1 WHEN MATCHED THEN UPDATE SET kg = 0",
                 None,
             ),
             ("ALTER TABLE t ADD PRIMARY KEY (id)", None),

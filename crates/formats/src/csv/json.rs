@@ -21,7 +21,10 @@ const SHOWN_CHARS: usize = 60;
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
-struct Members<'a>(Vec<(Cow<'a, str>, &'a RawValue)>);
+/// A key, and the JSON of its value.
+type Member<'a> = (Cow<'a, str>, &'a RawValue);
+
+struct Members<'a>(Vec<Member<'a>>);
 
 /// Finds the column of each member.
 pub(super) struct Keys {
@@ -32,11 +35,8 @@ pub(super) struct Keys {
     are_given: Vec<bool>,
 }
 
-/// The key and the JSON of each member of a line. A blank line has none, and is no row.
-pub fn members_of<'a>(
-    record: &Record<'a>,
-    file: &File,
-) -> Result<Option<Vec<(Cow<'a, str>, &'a RawValue)>>> {
+/// `None` for a blank line, which is no row.
+pub fn members_of<'a>(record: &Record<'a>, file: &File) -> Result<Option<Vec<Member<'a>>>> {
     if record.text.trim_ascii().is_empty() {
         return Ok(None);
     }
