@@ -34,6 +34,8 @@ _REPORTED_BYTES = 6000
 _CATALOG = os.environ.get("PIVOTWELL_TEST_CATALOG", "sqlite")
 #: If set, every cluster has a gateway, and its `sql` address is the gateway's.
 _THROUGH_GATEWAY = bool(os.environ.get("PIVOTWELL_TEST_GATEWAY"))
+#: Every commit still leaves a version, and a test can wait for old files to go.
+_BRIEF_RETENTION = {"PIVOTWELL_RETENTION": "1 millisecond"}
 
 
 def wait_until(condition: Callable[[], object], what: str, seconds: float = _PATIENCE_SECONDS):
@@ -247,7 +249,7 @@ class Cluster:
             self._command += ["--catalog", self.postgres.url]
         for path in allow:
             self._command += ["--allow-path", path]
-        self._environment = os.environ | (environment or {})
+        self._environment = os.environ | _BRIEF_RETENTION | (environment or {})
         self._processes: list[subprocess.Popen] = []
         self._ports: dict[str, socket.socket] = {}
         self._unheld: set[str] = set()

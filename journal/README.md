@@ -118,6 +118,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How do rows get in and out?](copy-and-deletes.md) | Through a staging folder. The coordinator cuts CSV, and reads Iceberg's deletes once. |
 | [How does a write keep its order?](write-order.md) | It sorts its strays into files of their own. |
 | [How are rows changed?](changing-rows.md) | By deletion vectors in the catalog. |
+| [How is a mistake undone?](time-travel.md) | Each commit leaves a row that says how. Small files are not kept, since their rows are found by number. |
+| [What does every read and commit pass?](one-path.md) | One function each. A shortcut supplies only a plan or a file. |
 | [How does a client load rows?](loading.md) | With `COPY FROM STDIN`, batches and ingestion. |
 
 ## Clients

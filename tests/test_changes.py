@@ -314,7 +314,11 @@ def test_the_second_change_to_a_row_fails(db, other, compacted, next_statement, 
 
 
 @pytest.mark.parametrize(
-    "rewrite", ["ALTER TABLE t ADD COLUMN more int", "CREATE OR REPLACE TABLE t AS SELECT * FROM t"]
+    "rewrite",
+    [
+        "ALTER TABLE t ADD COLUMN more float DEFAULT random()",
+        "CREATE OR REPLACE TABLE t AS SELECT * FROM t",
+    ],
 )
 @pytest.mark.parametrize("deletes_first", [False, True])
 def test_a_rewrite_of_the_table_revives_no_row(db, other, rewrite, deletes_first):

@@ -1,14 +1,16 @@
-"""Tables of released versions keep every value when ALTER TABLE writes them again."""
+"""Tables of released versions keep every value when they are altered and written again."""
 
 import tarfile
 
 import pytest
 
+from harness.cluster import wait_until
 from tests.upgrades import HERE, VERSIONS, ask, cluster_in
 from tests.upgrades.test_versions import upgraded
 
 #: The one that is left out shows the names of tables.
 VIEWS = "SELECT viewname FROM pg_views WHERE viewname <> 'of_system'"
+STORED = "SELECT name FROM system.tables WHERE kind = 'stored'"
 
 
 @pytest.mark.parametrize("version", VERSIONS)
@@ -20,10 +22,19 @@ def test_old_tables_and_their_views_are_the_same_after_a_rewrite_and_a_rename(tm
             return answer.get("error") or sorted(answer["rows"], key=str)
 
         views = {name: rows(f'SELECT * FROM "{name}"') for [name] in rows(VIEWS)}
-        for [name] in rows("SELECT name FROM system.tables WHERE kind = 'stored'"):
-            before = rows(f'SELECT * FROM "{name}"')
-            for change in ["ADD passing int, DROP passing", f'RENAME TO "old {name}"']:
-                assert "error" not in ask(cluster, "root", f'ALTER TABLE "{name}" {change}'), name
+        wait_until(lambda: rows(f"{STORED} AND retained_since IS NULL") == [], "first versions")
+        [[then]], names = rows("SELECT now()::text"), rows(STORED)
+        for [name] in names:
+            before, alter = rows(f'SELECT * FROM "{name}"'), f'ALTER TABLE "{name}"'
+            adding = f"{alter} SET (retention = '1 day'); {alter} ADD passing int DEFAULT 7"
+            assert "error" not in ask(cluster, "root", adding), name
+            altered = rows(f'SELECT * FROM "{name}" WHERE passing = 7')
+            assert sorted((row[:-1] for row in altered), key=str) == before, name
+            rewrite = f"{alter} DROP passing, ADD dice float DEFAULT random(), DROP dice"
+            assert "error" not in ask(cluster, "root", f'{rewrite}; {alter} RENAME TO "old {name}"')
+            if [name] == names[0]:
+                past = f"""SELECT * FROM "old {name}" FOR SYSTEM_TIME AS OF '{then}'"""
+                assert rows(past) == before
             assert rows(f'SELECT * FROM "old {name}"') == before, name
         assert views and {name: rows(f'SELECT * FROM "{name}"') for name in views} == views
 

@@ -226,7 +226,12 @@ fn events(edit: &Edit) -> Vec<Event> {
             ("CREATE TABLE", table.definition.name.clone(), replacing(replace))
         }
         Edit::Refill { table, reason, .. } => (reason.tag(), table.definition.name.clone(), None),
-        Edit::ClusterBy { table, .. } => ("ALTER TABLE", table.definition.name.clone(), None),
+        Edit::Alter { table, .. } => ("ALTER TABLE", table.definition.name.clone(), None),
+        Edit::Retention { table, retention } => {
+            let to = retention.map_or("DEFAULT".into(), |it| format!("{} s", it.as_secs_f64()));
+            ("ALTER TABLE", table.definition.name.clone(), Some(format!("SET retention = {to}")))
+        }
+        Edit::Undrop { table, .. } => ("UNDROP TABLE", table.definition.name.clone(), None),
         Edit::DropTable { name, .. } => ("DROP TABLE", name.clone(), None),
         Edit::CreateView { name, replace, .. } => {
             ("CREATE VIEW", name.to_string(), replacing(replace))

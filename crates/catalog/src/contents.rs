@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_snapshot::{FileEntry, RowsByFile, TableSnapshot, UNCOMMITTED, WrittenFile};
@@ -13,8 +14,8 @@ use pivotwell_snapshot::{FileEntry, RowsByFile, TableSnapshot, UNCOMMITTED, Writ
 use crate::tables::{replaced, undefined};
 use crate::uncommitted::WriteRead;
 use crate::{
-    Actor, Directory, DirectoryChange, FullNames, Layout, Need, Principal, Privilege,
-    QualifiedName, RelationKind, RoleId, Table, UserChange, View, Views,
+    Actor, Directory, DirectoryChange, DroppedTable, FullNames, Layout, Need, Principal, Privilege,
+    QualifiedName, RelationId, RelationKind, RoleId, Table, UserChange, View, Views,
 };
 
 const CONFLICT: &str = "could not serialize access due to concurrent update";
@@ -37,6 +38,8 @@ pub struct Contents {
     /// What the edits add to stored tables. This and the next are by the table's id.
     pub(crate) written: BTreeMap<i64, Written>,
     pub(crate) auto_analyze: BTreeMap<i64, bool>,
+    /// `None` stands for the cluster's default.
+    pub(crate) retention: BTreeMap<RelationId, Option<Duration>>,
 }
 
 /// What a transaction does to the manifest of one table.
@@ -51,12 +54,21 @@ pub struct Written {
     pub(crate) merged: Vec<Arc<FileEntry>>,
     /// Set if the new files have those rows sorted, and not in their old order: the level of the files.
     pub(crate) sorted: Option<u8>,
-    pub(crate) cluster_by: Option<Vec<usize>>,
-    /// It adds or deletes rows, as a compaction does not.
+    /// Set if it alters a table that it does not make.
+    pub(crate) altered: Option<Layout>,
+    /// Set if it brings the table back.
+    pub undropped: Option<Arc<DroppedTable>>,
+    /// The earliest version of the layout with which any of its files was written.
+    pub(crate) files_version: Option<u32>,
+    /// It changes what queries find, as a compaction does not.
     pub(crate) changes_rows: bool,
 }
 
 impl Written {
+    pub(crate) fn note_files_of(&mut self, layout_version: Option<u32>) {
+        self.files_version = self.files_version.into_iter().chain(layout_version).min();
+    }
+
     /// The rows that it deletes from its own files, and those from committed ones.
     pub fn deleted_by_origin(&self) -> [RowsByFile; 2] {
         let own = BTreeSet::from_iter(self.files.iter().filter_map(|it| it.stored_id()));
@@ -89,6 +101,7 @@ pub enum Refill {
     Truncate,
     /// Its rows are written again, under other columns or keys.
     Alter,
+    Restore,
 }
 
 impl Refill {
@@ -96,13 +109,14 @@ impl Refill {
         match self {
             Self::Truncate => "TRUNCATE TABLE",
             Self::Alter => "ALTER TABLE",
+            Self::Restore => "RESTORE TABLE",
         }
     }
 
     pub fn need(self) -> Need {
         match self {
             Self::Truncate => Need::Privilege(Privilege::Truncate),
-            Self::Alter => Need::Ownership,
+            Self::Alter | Self::Restore => Need::Ownership,
         }
     }
 }
@@ -120,9 +134,9 @@ pub(crate) enum Edit {
         layout: Option<Layout>,
         replace: bool,
     },
-    /// `table` takes the place of the table with the id `old`, and keeps its grants and its indexes.
+    /// `table` takes the place of the table of the [version](Table::version) `old`, and keeps its grants and its indexes.
     Refill {
-        old: i64,
+        old: (i64, u32),
         table: Arc<Table>,
         layout: Layout,
         reason: Refill,
@@ -149,7 +163,7 @@ pub(crate) enum Edit {
         _pin: TableSnapshot,
     },
     Merge {
-        table: i64,
+        table: Arc<Table>,
         files: Vec<Arc<WrittenFile>>,
         merged: TableSnapshot,
         sorted: Option<u8>,
@@ -164,9 +178,21 @@ pub(crate) enum Edit {
         table: i64,
         rows: RowsByFile,
     },
-    ClusterBy {
+    /// `table` gets the next version of its layout, and what `revise` makes of it. Its files stay.
+    Alter {
         table: Arc<Table>,
-        columns: Vec<usize>,
+        layout: Box<Layout>,
+        revise: Revise,
+        /// False if every query finds what it found before.
+        changes_columns: bool,
+    },
+    Undrop {
+        table: Arc<Table>,
+        dropped: Arc<DroppedTable>,
+    },
+    Retention {
+        table: Arc<Table>,
+        retention: Option<Duration>,
     },
     /// Of its statistics, or of the columns that its files have. No answer rests on it.
     Revise {
@@ -319,8 +345,18 @@ impl Contents {
         views: Arc<Views>,
         directory: Arc<Directory>,
     ) -> Self {
-        let (author, just_made, warning, written, auto_analyze) = Default::default();
-        Self { tables, views, directory, author, just_made, warning, written, auto_analyze }
+        let (author, just_made, warning, written, auto_analyze, retention) = Default::default();
+        Self {
+            tables,
+            views,
+            directory,
+            author,
+            just_made,
+            warning,
+            written,
+            auto_analyze,
+            retention,
+        }
     }
 
     /// Whether both were taken from the same copies in memory.
@@ -362,9 +398,9 @@ impl Contents {
                 privileges.iter().try_for_each(|it| on(table, Need::OnSomeColumn(*it)))
             }
             Edit::Delete { .. } => Ok(()),
-            Edit::Revise { table, .. } | Edit::ClusterBy { table, .. } => {
-                on(table, Need::Ownership)
-            }
+            Edit::Revise { table, .. }
+            | Edit::Alter { table, .. }
+            | Edit::Retention { table, .. } => on(table, Need::Ownership),
             Edit::AutoAnalyze { table, .. } => self
                 .tables
                 .values()
@@ -377,6 +413,7 @@ impl Contents {
             // The directory checks these as it changes.
             Edit::CreateTable { .. }
             | Edit::Refill { .. }
+            | Edit::Undrop { .. }
             | Edit::DropTable { .. }
             | Edit::CreateView { .. }
             | Edit::DropView { .. }
@@ -416,9 +453,7 @@ impl Contents {
                 self.add_table(table, layout.as_ref());
             }
             Edit::Refill { old, table, layout, reason } => {
-                if self.meaning(&table.definition.name) != Meaning::Table(*old) {
-                    return Err(conflict(&table.definition.name));
-                }
+                self.expect_version(&table.definition.name, *old)?;
                 self.directory_mut().refill(
                     who,
                     &table.definition.full_name(),
@@ -444,17 +479,35 @@ impl Contents {
                 let written = self.written.entry(table.id).or_default();
                 written.files.extend_from_slice(files);
                 written.changes_rows |= !files.is_empty();
+                written.note_files_of(files.first().map(|_| table.layout_version));
             }
             Edit::Relocate { table, rows } => {
                 let written = self.written.entry(*table).or_default();
                 let [own, _] = written.deleted_by_origin();
                 written.deleted = Arc::new(own.into_iter().chain(rows.clone()).collect());
             }
-            Edit::ClusterBy { table, columns } => {
-                if self.meaning(&table.definition.name) != Meaning::Table(table.id) {
+            Edit::Alter { table, layout, revise, changes_columns } => {
+                self.expect_version(&table.definition.name, table.version())?;
+                self.revise(table, revise)?;
+                let written = self.written.entry(table.id).or_default();
+                written.changes_rows |= changes_columns;
+                match &mut written.layout {
+                    Some(new) => new.clone_from(layout),
+                    None => written.altered = Some(Layout::clone(layout)),
+                }
+            }
+            Edit::Undrop { table, dropped } => {
+                if self.tables.values().any(|it| it.id == table.id) {
                     return Err(conflict(&table.definition.name));
                 }
-                self.written.entry(table.id).or_default().cluster_by = Some(columns.clone());
+                let name = table.definition.full_name();
+                self.directory_mut().undrop(who, &name, &dropped.entry, table.id)?;
+                Arc::make_mut(&mut self.tables).insert(name.to_string(), table.clone());
+                self.written.entry(table.id).or_default().undropped = Some(dropped.clone());
+            }
+            Edit::Retention { table, retention } => {
+                let relation = self.directory.relation(&table.definition.full_name())?;
+                self.retention.insert(relation.id, *retention);
             }
             Edit::Delete { table, rows, .. } | Edit::CarryOver { table, rows } => {
                 let written = self.written.entry(*table).or_default();
@@ -464,7 +517,8 @@ impl Contents {
                 written.changes_rows |= matches!(edit, Edit::Delete { .. });
             }
             Edit::Merge { table, files, merged, sorted } => {
-                let written = self.written.entry(*table).or_default();
+                let written = self.written.entry(table.id).or_default();
+                written.note_files_of(Some(table.layout_version));
                 let (own, committed): (Vec<_>, Vec<_>) =
                     merged.files().iter().cloned().partition(|it| it.added == UNCOMMITTED);
                 let is_merged = |id| own.iter().any(|entry| entry.stored_id() == id);
@@ -516,6 +570,11 @@ impl Contents {
             | Edit::KeysKept(_) => {}
         }
         Ok(())
+    }
+
+    fn expect_version(&self, name: &str, version: (i64, u32)) -> Result<()> {
+        let is_same = self.tables.get(name).is_some_and(|it| it.version() == version);
+        is_same.then_some(()).ok_or_else(|| conflict(name))
     }
 
     fn directory_mut(&mut self) -> &mut Directory {

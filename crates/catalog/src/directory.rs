@@ -10,11 +10,13 @@
 //! | [`rights`]  | Finds a name for a user, and says what they may do     |
 //! | [`acl`]     | Lists of grants, with PostgreSQL's rules for grantors  |
 //! | [`changes`] | Creates, renames, hands over and drops                 |
+//! | [`former`]  | Puts a dropped table back                              |
 //! | [`grants`]  | `GRANT` and `REVOKE`                                   |
 //! | [`store`]   | Its rows in the database                               |
 
 mod acl;
 mod changes;
+mod former;
 mod grants;
 mod names;
 mod rights;
@@ -29,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::acl::{Acl, Grant, Privilege};
 pub use self::changes::{DirectoryChange, Object};
+pub(crate) use self::former::FormerEntry;
 pub use self::grants::{GrantAction, GrantChange};
 pub use self::names::{QualifiedName, TEMPORARY_ALIAS, WrittenName, is_temporary};
 pub use self::rights::{Actor, Need, Principal};

@@ -76,9 +76,10 @@ pub use history::{
 };
 pub use home::Doubt;
 pub use manifests::{
-    AsOf, Change, Checked, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout,
-    LocatedRows, Manifest, ManifestStore, Manifests, Relisting, Rounding, SignOfLife, WriteSource,
-    disks_changed, is_uncommitted,
+    Alterations, Altered, AsOf, Change, Checked, Clustering, ColumnRule, Constraints, Conversions,
+    DroppedTable, Fields, Layout, LocatedRows, Manifest, ManifestStore, Manifests, PastName,
+    PastTable, Relisting, Retained, Room, Rounding, SignOfLife, WriteSource, disks_changed,
+    is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use passes::{RecordedPasses, shared_session};
@@ -86,7 +87,7 @@ pub use recorder::QueryChange;
 pub use replica_records::{RecordBytes, ReplicaContents, ReplicaRecord};
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
-pub use tables::{Table, TableDefinition, duplicate_table};
+pub use tables::{Table, TableDefinition, duplicate_table, undefined as undefined_table};
 pub use uncommitted::{Commit, KeysInDoubt, QueryReads, Reading, Scope, WholeRead};
 pub use users::{Author, PUBLIC, User, UserChange, UserOptions, Users};
 pub use views::{FullNames, Reads, View, Views};

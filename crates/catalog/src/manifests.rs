@@ -13,13 +13,18 @@ mod epochs;
 mod kept;
 mod layout;
 mod newer_keys;
+mod past;
 pub(crate) mod records;
+mod retention;
 mod row_numbers;
 #[cfg(test)]
 pub(crate) mod tests;
+mod undropping;
+mod versions;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use parking_lot::{Mutex, RwLock};
@@ -27,7 +32,7 @@ use pivotwell_protocol::{FileId, Result};
 use pivotwell_replication::{FileIndex, SmallFiles};
 use pivotwell_snapshot::FileTree;
 
-pub use self::changes::{AsOf, Change, Relisting, WriteSource};
+pub use self::changes::{Altered, AsOf, Change, Relisting, WriteSource};
 pub(crate) use self::changes::{
     has_more_copies, has_rows_since, mark_dropped, revise_in, save_written,
 };
@@ -42,10 +47,14 @@ pub(crate) use self::kept::{
     begin_backup, check_kept, close_open_backups, end_backup, last_backup, purged_since, release,
 };
 pub use self::layout::{
-    Clustering, ColumnRule, Constraints, Conversions, Fields, Layout, Rounding,
+    Alterations, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout, Rounding,
 };
 pub(crate) use self::newer_keys::NewerKeys;
-use crate::{Cached, Catalog, Database};
+pub use self::past::{PastName, PastTable};
+pub use self::retention::{Retained, Room};
+pub use self::undropping::DroppedTable;
+pub(crate) use self::versions::VersionsOfCommit;
+use crate::{Cached, Catalog, Database, Table, conflict, is_conflict};
 
 pub(crate) const REVISION: &str = "storage";
 
@@ -81,6 +90,9 @@ pub struct Manifest {
     /// names are apart, so that a search for spent files need not pass over them.
     replaced: OrdSet<(u64, FileId)>,
     backed_up: OrdSet<(u64, FileId)>,
+    /// So are those that earlier versions of the table may need.
+    history: OrdSet<(u64, FileId)>,
+    pub retained: Retained,
 }
 
 /// The part of the catalog that has the manifests. It makes the changes that are no client's commit.
@@ -89,26 +101,24 @@ pub struct ManifestStore {
     shown: RwLock<Arc<Manifests>>,
     catching_up: Mutex<()>,
     disks: Cached<KnownDisks>,
+    default_retention: RwLock<Duration>,
 }
 
 impl Manifest {
-    /// Of the files that were replaced by `revision` and are still kept: how many wait only for their last
-    /// reader, and how many a backup names.
-    pub fn count_replaced(&self, revision: u64) -> [usize; 2] {
-        [&self.replaced, &self.backed_up]
-            .map(|it| it.iter().take_while(|it| it.0 <= revision).count())
-    }
-
     /// Whether it has no file at all, not even a replaced one.
     pub fn is_empty(&self) -> bool {
-        self.files.summary().files == 0 && self.replaced.is_empty() && self.backed_up.is_empty()
+        self.files.summary().files == 0 && self.all_replaced().next().is_none()
+    }
+
+    fn all_replaced(&self) -> impl Iterator<Item = &(u64, FileId)> {
+        self.replaced.iter().chain(&self.history).chain(&self.backed_up)
     }
 }
 
 impl ManifestStore {
     pub(crate) fn new(database: Database) -> Self {
-        let (shown, catching_up) = Default::default();
-        Self { database, shown, catching_up, disks: disks::cache() }
+        let (shown, catching_up, default_retention) = Default::default();
+        Self { database, shown, catching_up, disks: disks::cache(), default_retention }
     }
 
     /// Those that were read last. It never waits for the database.
@@ -137,21 +147,47 @@ impl Catalog {
         self.database().observed(REVISION)
     }
 
-    /// `None` if it is no stored table.
-    pub fn layout(&self, table: &crate::Table) -> Result<Option<Layout>> {
-        let own = self.uncommitted(|it| {
-            it.written.get(&table.id).map(|it| (it.layout.clone(), it.cluster_by.clone()))
-        });
-        let (mut layout, cluster_by) = own.flatten().unwrap_or_default();
-        if layout.is_none() {
-            layout = self.manifests()?.tables.get(&table.id).map(|it| it.layout.clone());
+    /// `None` if it is no stored table. Fails with 40001 if it has been altered since `table` was read.
+    pub fn layout(&self, table: &Table) -> Result<Option<Layout>> {
+        let mut layout = self.latest_layout(table.id)?;
+        if layout.as_ref().is_some_and(|it| it.alterations.version < table.layout_version) {
+            layout = self.database().observe().and_then(|_| self.latest_layout(table.id))?;
         }
-        layout
-            .as_mut()
-            .zip(cluster_by)
-            .map(|(layout, columns)| layout.cluster_by(&columns))
-            .transpose()?;
-        Ok(layout)
+        match layout {
+            Some(it) if it.alterations.version != table.layout_version => {
+                Err(conflict(&table.definition.name))
+            }
+            layout => Ok(layout),
+        }
+    }
+
+    pub(crate) fn latest_layout(&self, table: i64) -> Result<Option<Layout>> {
+        let own = self.uncommitted(|it| {
+            it.written
+                .get(&table)
+                .and_then(|it| it.layout.as_ref().or(it.altered.as_ref()))
+                .cloned()
+        });
+        match own.flatten() {
+            None => Ok(self.manifests()?.tables.get(&table).map(|it| it.layout.clone())),
+            own => Ok(own),
+        }
+    }
+
+    /// The table of this name, if there is one, and its [layout](Self::layout), both as of one moment.
+    pub fn table_with_layout(&self, name: &str) -> Result<Option<(Arc<Table>, Option<Layout>)>> {
+        const MOST_TRIES: usize = 100;
+        for _ in 0..MOST_TRIES {
+            let Some(table) = self.table(name) else { return Ok(None) };
+            match self.layout(&table) {
+                Err(error) if is_conflict(&error) && table.definition.check_readable().is_ok() => {
+                    self.refresh()?
+                }
+                Err(error) if is_conflict(&error) => return Ok(Some((table, None))),
+                layout => return Ok(Some((table, layout?))),
+            }
+        }
+        Err(conflict(name))
     }
 
     /// No older than this process's last change, or its last [`Self::refresh`].

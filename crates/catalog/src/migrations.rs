@@ -68,6 +68,7 @@ const MIGRATIONS: &[Migration] = &[
     migration!("table-samples", crate::samples::convert),
     migration!("deletions"),
     migration!("gateway-sessions"),
+    migration!("table-versions"),
 ];
 
 /// Rises with every change of the layout.

@@ -55,6 +55,44 @@ struct StoredColumn {
 pub(crate) type CodecError = Box<dyn std::error::Error + Send + Sync>;
 
 impl Statistics {
+    /// Of a table that has this `schema` and this `layout` now. Its columns were at the positions of `sources`.
+    pub fn altered(
+        &self,
+        schema: &SchemaRef,
+        sources: &[Option<usize>],
+        layout: &crate::Layout,
+    ) -> Result<Self, Error> {
+        let (mut columns, mut sampled) = (Vec::new(), Vec::new());
+        for (field, source, id) in itertools::izip!(schema.fields(), sources, layout.fields.ids()) {
+            let (to, initial) = (field.data_type(), layout.alterations.initial_value(id)?);
+            let column = match source {
+                Some(at) => self.columns.get(*at).cloned().unwrap_or_default(),
+                None => ColumnStatistics {
+                    null_share: initial.is_none().into(),
+                    width: to.primitive_width().unwrap_or(size_of::<u128>()) as f64,
+                    ..Default::default()
+                },
+            };
+            let widened = |(least, most): (ScalarValue, ScalarValue)| {
+                least.cast_to(to).ok().zip(most.cast_to(to).ok())
+            };
+            columns.push(ColumnStatistics { range: column.range.and_then(widened), ..column });
+            sampled.push(self.sample.as_ref().and_then(|sample| {
+                let values = match (source, initial) {
+                    (Some(at), _) => sample.columns().get(*at)?.clone(),
+                    (None, Some(value)) => value.to_array_of_size(sample.num_rows()).ok()?,
+                    (None, None) => arrow::array::new_null_array(to, sample.num_rows()),
+                };
+                arrow::compute::cast(&values, to).ok()
+            }));
+        }
+        let sampled = sampled.into_iter().collect::<Option<_>>();
+        let sample = sampled.and_then(|it| RecordBatch::try_new(schema.clone(), it).ok());
+        let bytes =
+            Bytes((self.rows.0 as f64 * columns.iter().map(|it| it.width).sum::<f64>()) as u64);
+        Ok(Self { rows: self.rows, bytes, columns, sample })
+    }
+
     pub(crate) fn encode(&self) -> Result<Vec<u8>, CodecError> {
         let columns = self.columns.iter().map(|column| {
             let ColumnStatistics { null_share, distinct, width, .. } = *column;

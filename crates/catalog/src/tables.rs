@@ -46,6 +46,8 @@ pub struct Table {
     pub definition: TableDefinition,
     pub statistics: Statistics,
     pub analyzed_at: Option<DateTime<Utc>>,
+    /// Of the [`Layout`](crate::Layout) that goes with this definition.
+    pub layout_version: u32,
 }
 
 type ByName = BTreeMap<String, Arc<Table>>;
@@ -74,6 +76,18 @@ impl TableDefinition {
 
     pub fn is_stored(&self) -> bool {
         self.location.is_empty()
+    }
+}
+
+impl Table {
+    /// One that has been neither analyzed nor altered.
+    pub fn new(id: i64, definition: TableDefinition, statistics: Statistics) -> Self {
+        Self { id, definition, statistics, analyzed_at: None, layout_version: 0 }
+    }
+
+    /// It changes whenever the columns or the rules of a stored table do.
+    pub fn version(&self) -> (i64, u32) {
+        (self.id, self.layout_version)
     }
 }
 
@@ -139,7 +153,7 @@ impl Catalog {
         statistics: Statistics,
         replace: bool,
     ) -> Result<Arc<Table>> {
-        let table = self.new_table(definition, statistics)?;
+        let table = self.new_table(definition, statistics, 0)?;
         let create = Edit::CreateTable { table: table.clone(), layout: None, replace };
         self.edit([create]).map(|()| table)
     }
@@ -149,10 +163,11 @@ impl Catalog {
         &self,
         definition: TableDefinition,
         statistics: Statistics,
+        layout_version: u32,
     ) -> Result<Arc<Table>> {
         encode_checked(&definition.name, &definition.schema)?;
         let id = repeated(|| self.database().write(Durability::Soon, |db| db.advance(VERSION, 1)))?;
-        Ok(Arc::new(Table { id: id as i64, definition, statistics, analyzed_at: None }))
+        Ok(Arc::new(Table { layout_version, ..Table::new(id as i64, definition, statistics) }))
     }
 
     /// Drops all of the tables or none. A missing one is an error, unless `if_exists`.
@@ -203,14 +218,15 @@ impl Catalog {
         table: &Arc<Table>,
         revise: impl Fn(&Table) -> Table + Send + Sync + 'static,
     ) -> Result<()> {
-        let known = table.definition.clone();
-        let revise = move |now: &Table| match now.definition == known {
-            true => {
-                let revised = revise(now);
-                encode_checked(&known.name, &revised.definition.schema).map(|_| revised)
-            }
-            false => Err(replaced(&known.name)),
-        };
+        let (known, version) = (table.definition.clone(), table.layout_version);
+        let revise =
+            move |now: &Table| match now.definition == known && now.layout_version == version {
+                true => {
+                    let revised = revise(now);
+                    encode_checked(&known.name, &revised.definition.schema).map(|_| revised)
+                }
+                false => Err(replaced(&known.name)),
+            };
         self.edit([Edit::Revise { table: table.clone(), revise: Box::new(revise) }])
     }
 }
@@ -271,7 +287,7 @@ pub fn duplicate_table(name: &str) -> Error {
         .with_hint("Drop it first, or use CREATE OR REPLACE.")
 }
 
-pub(crate) fn undefined(name: &str) -> Error {
+pub fn undefined(name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
         .with_hint("SELECT name FROM system.tables lists the tables.")
 }
@@ -288,8 +304,8 @@ fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Res
 
 fn read_table(row: &Row) -> Result<Table> {
     let (name, location): (String, String) = (row.get(1)?, row.get(2)?);
-    let (schema, format) = read_columns_and_format(row, location.is_empty())
-        .unwrap_or_else(|cause| (stand_in(&name, &cause), Format::default()));
+    let (schema, format, layout_version) = read_columns_and_format(row, location.is_empty())
+        .unwrap_or_else(|cause| (stand_in(&name, &cause), Format::default(), 0));
     // No answer rests on them, so a table can do without.
     let width = schema.fields().len();
     let statistics =
@@ -300,10 +316,11 @@ fn read_table(row: &Row) -> Result<Table> {
         definition: TableDefinition { name, schema, location, declared: row.get(4)?, format },
         statistics: statistics.unwrap_or_else(unknown),
         analyzed_at: row.get(6)?,
+        layout_version,
     })
 }
 
-fn read_columns_and_format(row: &Row, is_stored: bool) -> Result<(SchemaRef, Format)> {
+fn read_columns_and_format(row: &Row, is_stored: bool) -> Result<(SchemaRef, Format, u32)> {
     // An older row ends before the fields that were added since, and zeros decode as their defaults.
     let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 16]].concat());
     let format = padded.map(|bytes| postcard::from_bytes(&bytes));
@@ -313,6 +330,7 @@ fn read_columns_and_format(row: &Row, is_stored: bool) -> Result<(SchemaRef, For
     Ok((
         column_types::upgraded(schema, is_stored.then_some(&layout.constraints)),
         format.transpose().map_err(Error::internal)?.unwrap_or_default(),
+        layout.alterations.version,
     ))
 }
 

@@ -37,6 +37,7 @@ mod reports;
 mod request;
 mod resolver;
 mod resume;
+mod retention;
 mod saved;
 mod script;
 mod search_path;
@@ -79,6 +80,7 @@ pub use interrupt::Interrupt;
 pub use outcome::{Done, Outcome, Release};
 pub use parameters::{Parameter, Value};
 use pg_catalog::Assignment;
+pub use pivotwell_sql::tables::read_retention;
 pub use prepared::{SavedQuery, duplicate_statement, no_statement};
 use query::{DESCRIPTION_COLUMNS, PLAN_COLUMN};
 pub use quotas::{Account, Amounts, Charge, GrowingCharge, SMALL_MESSAGE_BYTES, exceeded};
@@ -527,7 +529,10 @@ impl Session {
                 let tag = if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" };
                 return done(tag, vec![Release::Answers(name)]);
             }
-            Command::Write { .. } | Command::Load(_) | Command::AlterColumns => {
+            Command::Write { .. }
+            | Command::Load(_)
+            | Command::AlterColumns
+            | Command::Restore(_) => {
                 return self.write(statement, parameters).await.map(Outcome::Done);
             }
             Command::Cancel(query) => cancel::run(&context, query).await?,

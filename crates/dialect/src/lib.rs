@@ -92,7 +92,7 @@ pub use typing::{
 pub use unread::without_unread_lists;
 pub use views::{
     Found, Meaning, ReadColumn, Relations, SealedViews, StoredView, UsedRelations,
-    keep_names_and_types, nest_after_natural_joins, relations_of_view, table_name,
-    with_names_lowered, written_relations,
+    keep_names_and_types, nest_after_natural_joins, no_past_of, relations_of_view, set_times,
+    table_name, with_names_lowered, written_relations, written_times,
 };
 pub use with::{apart_from, compute_once, computed_once};

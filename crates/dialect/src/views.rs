@@ -10,6 +10,7 @@
 
 mod columns;
 mod earlier;
+mod past;
 mod resolve;
 mod sealed;
 
@@ -26,6 +27,7 @@ use pivotwell_visit::{VisitMut, visit_relations};
 
 pub(crate) use self::columns::check_granted;
 pub use self::earlier::{keep_names_and_types, nest_after_natural_joins};
+pub use self::past::{no_past_of, set_times, written_times};
 pub use self::resolve::{Found, Meaning, Relations, UsedRelations};
 pub use self::sealed::{SealedViews, plan_behind};
 use crate::names::folded;

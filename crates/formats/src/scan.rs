@@ -76,7 +76,9 @@ use pivotwell_protocol::{Csv, FileRows, TableSample};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::ahead::Ahead;
-pub use self::binding::{Cast, DECLARED, MAPPED_NAMES, NO_FIELD_ID, PARTITION, Stored};
+pub use self::binding::{
+    Cast, DECLARED, MAPPED_NAMES, NO_FIELD_ID, PARTITION, Stored, initial_value_note,
+};
 pub use self::files::Files;
 use self::files::OpenFile;
 pub use self::julian::Calendar;

@@ -197,6 +197,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         cluster_workers: flags.cluster_workers,
         repair_after: Duration::from_secs(flags.repair_after_seconds.into()),
         retention: flags.operations.retention(),
+        table_retention: flags.operations.retention,
         auto_analyze: flags.operations.auto_analyze,
         dir: flags.dir,
         catalog: flags

@@ -30,6 +30,10 @@ pub struct OperationFlags {
     /// For how many slow or troubled queries the console keeps plans, and for how many others.
     #[arg(long, env = "PIVOTWELL_HISTORY_PLANS", value_name = "COUNT", default_value_t = 2000)]
     history_plans: u64,
+    /// How far back a stored table can be read and restored, unless ALTER TABLE says otherwise.
+    #[arg(long, env = "PIVOTWELL_RETENTION", value_name = "INTERVAL", default_value = "1 day")]
+    #[arg(value_parser = pivotwell_coordinator::session::read_retention)]
+    pub retention: Duration,
     /// How many queries run at once, on all coordinators together. Give each the same number.
     #[arg(long, env = "PIVOTWELL_MAX_RUNNING", value_name = "COUNT")]
     #[arg(default_value_t = Limits::default().running, value_parser = at_least_one)]
@@ -110,6 +114,7 @@ impl OperationFlags {
             ("--history-days", self.history_days.to_string()),
             ("--history-queries", self.history_queries.to_string()),
             ("--history-plans", self.history_plans.to_string()),
+            ("--retention", format!("{} seconds", self.retention.as_secs_f64())),
             ("--max-running", self.max_running.to_string()),
             ("--max-queued", self.max_queued.to_string()),
             ("--reboot-wait-seconds", self.reboot_wait_seconds.to_string()),

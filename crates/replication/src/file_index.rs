@@ -30,6 +30,8 @@ pub struct StoredFile {
     pub changed: u64,
     /// Since this revision another file has its rows. It is kept for earlier queries, and for a backup.
     pub replaced: Option<u64>,
+    /// It has been replaced, and is also kept for as long as earlier versions of its table are.
+    pub is_history: bool,
 }
 
 #[derive(Clone, Debug, Default)]

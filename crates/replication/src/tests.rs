@@ -55,7 +55,10 @@ fn stored(number: usize, holders: &[DiskId]) -> (FileId, StoredFile) {
     let record = FileRecord::new(source, SIZE, FileShape::default());
     let entry = Arc::new(FileEntry { record, added: 0, ordinal: 0, deleted: None });
     let placement = Arc::new(Placement { copies: 2, holders: holders.into() });
-    (file(number), StoredFile { table: 1, entry, placement, changed: 0, replaced: None })
+    (
+        file(number),
+        StoredFile { table: 1, entry, placement, changed: 0, replaced: None, is_history: false },
+    )
 }
 
 impl FakeDisk {

@@ -65,6 +65,8 @@ pub struct Config {
     pub retention: Retention,
     /// Whether a table that queries find to be wrong is analyzed, unless it says otherwise.
     pub auto_analyze: bool,
+    /// Of the stored tables that have none of their own.
+    pub table_retention: Duration,
     /// Holds results until their clients have read them. Of all in it, only the last commit's id is kept.
     pub dir: PathBuf,
     /// A `postgres://` URL, or the path of a SQLite file.
@@ -98,6 +100,7 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
     own_files::reserve(catalog.files());
     let logins = Logins::new(catalog.clone());
     logins.prepare(&config.listeners, &[config.sql, config.flight, config.http]).await?;
+    catalog.manifest_store().set_default_retention(config.table_retention);
     let id = catalog.join(config.member())?;
     // Before it has an epoch. The catalog may be old, and a commit id would part it from its replicas.
     if let Err(error) = session::upgrade_views(&catalog).await {

@@ -33,6 +33,8 @@ pub enum SnapshotName {
     Listed { digest: u128 },
     /// Those of a stored table at a revision, and the `own` files of the query's transaction.
     Stored { table: i64, revision: u64, own: Arc<[Arc<FileEntry>]> },
+    /// Those that hold a stored table's rows of an earlier `revision`, as they were chosen at the revision `seen`.
+    Past { table: i64, revision: u64, seen: u64 },
 }
 
 /// Completes the entries of [`FileSource::Stored`](crate::FileSource::Stored). A snapshot holds it
@@ -94,6 +96,10 @@ impl TableSnapshot {
     /// With only these files. If it has a name, it can then not be attached.
     pub fn with_files(self, files: FileTree) -> Self {
         Self { digest: files.summary().digest, files, ..self }
+    }
+
+    pub fn with_fields(self, fields: FieldIds) -> Self {
+        Self { fields, ..self }
     }
 
     /// For an inline snapshot whose files have been saved. It is serialized without them from now on.
@@ -161,7 +167,9 @@ impl From<TableSnapshot> for SentSnapshot {
     fn from(TableSnapshot { name, digest, fields, files, .. }: TableSnapshot) -> Self {
         let entries = match name {
             SnapshotName::Inline => files.iter().cloned().collect(),
-            SnapshotName::Listed { .. } | SnapshotName::Stored { .. } => Vec::new(),
+            SnapshotName::Listed { .. }
+            | SnapshotName::Stored { .. }
+            | SnapshotName::Past { .. } => Vec::new(),
         };
         Self { name, digest, fields, entries }
     }

@@ -51,7 +51,7 @@ use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use pivotwell_visit::TreeNode;
 
 use self::definitions::Definitions;
-pub(crate) use self::scan::constant_rows;
+pub use self::scan::constant_rows;
 use crate::selectivity::Profile;
 use pivotwell_executor::program::{self, Program};
 

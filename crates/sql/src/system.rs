@@ -308,7 +308,7 @@ async fn read_tables(tables: &Tables, reader: &Identity) -> Result<RecordBatch> 
     if !short.is_empty() && reader.admin {
         let counts = FileCounts { under_replicated: short.values().sum(), ..FileCounts::default() };
         let definition = TableDefinition::stored(NO_TABLE.into(), Arc::new(Schema::empty()));
-        let kept = Table { id: 0, definition, statistics: Default::default(), analyzed_at: None };
+        let kept = Table::new(0, definition, Default::default());
         counted.push((Arc::new(kept), Some(counts)));
     }
     rows::tables(&counted)

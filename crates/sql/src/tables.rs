@@ -31,6 +31,7 @@ mod load;
 mod managed;
 mod modification;
 mod options;
+mod past;
 mod pinned;
 mod refusals;
 pub mod remote;
@@ -74,6 +75,7 @@ pub use listing::{Pruned, Selection};
 pub use load::ForcedColumns;
 pub use modification::{Modification, Modifying, Verb};
 pub use options::{Options, extension};
+pub use past::{read_retention, same_columns};
 pub use pinned::PinnedTable;
 pub(crate) use refusals::Refusals;
 use search::Search;
@@ -181,10 +183,10 @@ impl Tables {
                 Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
                 Err(error) => return Err(error),
             };
-            // If a table was dropped or replaced since its name was looked up, all are looked up again.
+            // If a table was dropped, replaced or altered since its name was looked up, all are looked up again.
             catalog.refresh()?;
-            let id = |table: &Table| catalog.table(&table.definition.name).map(|now| now.id);
-            if stored.iter().all(|table| id(table) == Some(table.id)) {
+            let now = |table: &Table| catalog.table(&table.definition.name).map(|it| it.version());
+            if stored.iter().all(|table| now(table) == Some(table.version())) {
                 return Err(error);
             }
         }

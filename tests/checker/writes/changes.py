@@ -34,6 +34,13 @@ class Change(Write):
     deletes: list[int] = field(default_factory=list)
 
 
+@dataclass
+class PastRead(Query):
+    """`case` is `read`."""
+
+    as_of: float = 0
+
+
 class Clients(clients.Clients):
     def create_tables(self, _clients: int) -> None:
         with self.doors.connect() as connection:
@@ -42,21 +49,23 @@ class Clients(clients.Clients):
     def work(self) -> None:
         while not self.stop.is_set():
             number = next(self._numbers)
-            rng = random.Random(f"{self._seed} statement {number}")
-            tag, settings, dice = f"query-{number}", clients.draw_settings(rng), rng.random()
-            if dice < 0.3:
-                self._send(Query(tag, "read", row_model.READ, settings))
-            elif dice < 0.31:
-                self._send(Change(tag, "vacuum", f"VACUUM {row_model.TABLE}", settings))
-            elif dice < 0.33:
-                sql = f"ALTER TABLE {row_model.TABLE} CLUSTER BY ({rng.choice(['n', 'log, n'])})"
-                self._send(Change(tag, "cluster", sql, settings))
-            else:
-                statements, deletes = row_model.draw(number, rng, rng.choice([1, 1, 2]))
-                case = "statement" if len(statements) == 1 else "transaction"
-                if case == "transaction":
-                    statements = ["BEGIN", *statements, rng.choice(["COMMIT"] * 4 + ["ROLLBACK"])]
-                self._send(Change(tag, case, "; ".join(statements), settings, deletes=deletes))
+            self._act(number, random.Random(f"{self._seed} statement {number}"))
+
+    def _act(self, number: int, rng: random.Random) -> None:
+        tag, settings, dice = f"query-{number}", clients.draw_settings(rng), rng.random()
+        if dice < 0.3:
+            self._send(Query(tag, "read", row_model.READ, settings))
+        elif dice < 0.31:
+            self._send(Change(tag, "vacuum", f"VACUUM {row_model.TABLE}", settings))
+        elif dice < 0.33:
+            sql = f"ALTER TABLE {row_model.TABLE} CLUSTER BY ({rng.choice(['n', 'log, n'])})"
+            self._send(Change(tag, "cluster", sql, settings))
+        else:
+            statements, deletes = row_model.draw(number, rng, rng.choice([1, 1, 2]))
+            case = "statement" if len(statements) == 1 else "transaction"
+            if case == "transaction":
+                statements = ["BEGIN", *statements, rng.choice(["COMMIT"] * 4 + ["ROLLBACK"])]
+            self._send(Change(tag, case, "; ".join(statements), settings, deletes=deletes))
 
     def read_everything(self) -> list[Query]:
         def read(door: str) -> Query:
@@ -86,6 +95,8 @@ class Nemesis(faults.Nemesis):
 
 def _event(query: Query) -> Event:
     event = Event(int(query.tag.split("-")[1]), query.sent_at, query.ended_at, "read", query.rows)
+    if isinstance(query, PastRead):
+        event = replace(event, sent_at=query.as_of, is_past=True)
     if not isinstance(query, Change):
         return event if query.error is None else replace(event, outcome="refused")
     outcome = "confirmed" if query.confirmed else "refused" if query.refused else "unknown"

@@ -40,6 +40,13 @@ class Event:
     rows: list = field(default_factory=list)
     #: The groups that it deletes if they are there.
     deletes: list[int] = field(default_factory=list)
+    #: It reads the table as of `sent_at`. A commit of that time may have become visible later.
+    is_past: bool = False
+
+    @property
+    def knows_until(self) -> float:
+        """It shows nothing that was sent later."""
+        return self.sent_at if self.is_past else self.ended_at
 
     @property
     def logs(self) -> dict[Life, list[str]]:
@@ -98,6 +105,14 @@ def violations(events: list[Event]) -> Iterator[str]:
     yield from _one_past(events, seen, latest)
     yield from _in_real_time(events, seen)
     yield from _whole_changes(seen)
+    yield from _one_version_a_time(seen)
+
+
+def _one_version_a_time(seen: list[Event]) -> Iterator[str]:
+    first: dict[float, Event] = {}
+    for read in (it for it in seen if it.is_past):
+        if (other := first.setdefault(read.sent_at, read)).logs != read.logs:
+            yield f"{read} and {other} are as of one time, and differ"
 
 
 def _whole_groups(seen: list[Event]) -> Iterator[str]:
@@ -157,14 +172,14 @@ def _in_real_time(events: list[Event], seen: list[Event]) -> Iterator[str]:
             continue
         found_dead[id(event)] = alive.keys() - logs.keys()
         for life in found_dead[id(event)]:
-            if not may_be_deleted(life, event.ended_at):
+            if not may_be_deleted(life, event.knows_until):
                 yield f"{event} lacks {life}, which nobody has deleted"
         for life, log in logs.items():
             if life in dead:
                 yield f"{event} has {life}, which had been deleted"
             if len(log) < alive.get(life, 0):
                 yield f"{event} has an old version of {life}"
-            if sent_at[log[-1]] > event.ended_at:
+            if sent_at[log[-1]] > event.knows_until:
                 yield f"{event} has a version of {life} from after its end"
 
 

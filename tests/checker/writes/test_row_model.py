@@ -1,5 +1,7 @@
 """The model of changed rows accepts a true record, and catches each kind of forgery."""
 
+from dataclasses import replace
+
 import pytest
 
 from tests.checker.writes.row_model import Event, violations
@@ -43,3 +45,16 @@ def test_a_true_record_passes():
 )
 def test_a_forgery_is_caught(forged, complaint):
     assert complaint in " ".join(violations([*PAST, forged]))
+
+
+def test_a_read_of_the_past_is_judged_by_its_time():
+    def complaints(*reads: tuple[float, dict]) -> str:
+        late = [replace(event(20, "read", logs), sent_at=at, is_past=True) for at, logs in reads]
+        return " ".join(violations([*PAST, *late]))
+
+    first, last = dict.fromkeys([0, 1, 2, 8], "1"), NOW | {1: "1 4", 2: "1 4"}
+    assert not complaints((1.7, first), (2.7, NOW), (5, NOW), (6, last))
+    assert "an old version" in complaints((2.7, first))
+    assert "from after its end" in complaints((2.7, last))
+    assert "nobody has deleted" in complaints((1.7, {0: "1", 1: "1", 2: "1"}))
+    assert "as of one time" in complaints((5, NOW), (5, last))

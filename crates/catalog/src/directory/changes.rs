@@ -214,7 +214,7 @@ impl Directory {
     }
 
     /// Raises the version, and returns it as an id that nothing else has.
-    fn advance(&mut self) -> i64 {
+    pub(super) fn advance(&mut self) -> i64 {
         let users = Arc::make_mut(&mut self.users);
         users.version += 1;
         users.version as i64
@@ -458,7 +458,7 @@ impl Directory {
     }
 
     /// The views that have lost a relation of this one's name read this one from now on.
-    fn bind_waiting_views(&mut self, who: &Principal, id: RelationId) {
+    pub(super) fn bind_waiting_views(&mut self, who: &Principal, id: RelationId) {
         let full = self.name_of(self.relation_by_id(id));
         self.replace_references(Reference::Bound(id), |view, reference| {
             matches!(reference, Reference::Dropped { name, owner }
@@ -578,7 +578,7 @@ impl Directory {
         Ok(())
     }
 
-    fn hand_over(&mut self, relation: RelationId, to: RoleId) {
+    pub(super) fn hand_over(&mut self, relation: RelationId, to: RoleId) {
         for id in self.with_indexes(relation) {
             let entry = self.relation_mut(id);
             let from = std::mem::replace(&mut entry.owner, to);

@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
+use imbl::OrdSet;
 use pivotwell_protocol::{Error, FileId, Result};
 use pivotwell_replication::{FileIndex, StoredFile};
 use pivotwell_snapshot::{FileEntry, FileTree};
 
 use super::kept::{backed_up_until, purged_since};
 use super::records::{CHANGED_FILES, read_file};
-use super::{Layout, Manifest, ManifestStore, Manifests, REVISION};
+use super::{Layout, Manifest, ManifestStore, Manifests, REVISION, Retained};
 use crate::{Row, Transaction, values};
 
 /// So many files are worth the start of a thread.
@@ -29,7 +30,8 @@ impl ManifestStore {
         if new.backups != old.backups {
             new.sort_replaced_files();
         }
-        let sql = "SELECT id, purged, changed, dropped, copies, layout, name, appended
+        let sql = "SELECT id, purged, changed, dropped, copies, layout, name, appended,
+                       valid_from, retention, oldest_ended, oldest_valid_to, relation, owner
                    FROM stored_tables WHERE changed > $1";
         let changed = db.rows(sql, &values![old.revision])?;
         // All removals come first, since a commit moves files from a write's manifest to a table's.
@@ -58,7 +60,9 @@ impl ManifestStore {
             let files = read_changed_files(db, table, layout.copies, since)?;
             let (changed, dropped) = (row.get(2)?, row.get(3)?);
             let (name, appended) = (row.get(6)?, row.get(7)?);
-            let mut manifest = Manifest { name, layout, changed, appended, dropped, ..known };
+            let retained = Retained::read(row, 8)?;
+            let mut manifest =
+                Manifest { name, layout, changed, appended, dropped, retained, ..known };
             let purged = if since > 0 { purged_since(db, table, since)? } else { Vec::new() };
             manifest.apply(purged, files, &mut new.files, &new.backups);
             new.tables.insert(table, Arc::new(manifest));
@@ -130,24 +134,37 @@ fn read_changed_files(
 impl Manifests {
     fn forget(&mut self, table: i64) {
         let Some(manifest) = self.tables.remove(&table) else { return };
-        let replaced = manifest.replaced.iter().chain(&manifest.backed_up).map(|(_, id)| *id);
+        let replaced = manifest.all_replaced().map(|(_, id)| *id);
         self.files.remove(manifest.files.iter().filter_map(|it| it.stored_id()).chain(replaced));
     }
 
     /// For when the backups have changed.
     fn sort_replaced_files(&mut self) {
         for (&table, manifest) in &self.tables.clone() {
-            let all = manifest.replaced.iter().chain(&manifest.backed_up).copied();
-            let (backed_up, replaced) = all.partition(|(_, id)| {
-                self.files.get(*id).is_some_and(|file| is_backed_up(file, &self.backups))
-            });
-            let sorted = Manifest { replaced, backed_up, ..Manifest::clone(manifest) };
+            let (replaced, backed_up, history) = Default::default();
+            let mut sorted = Manifest { replaced, backed_up, history, ..Manifest::clone(manifest) };
+            for &(at, id) in manifest.all_replaced() {
+                self.files.get(id).map(|file| sorted.set_for(file, &self.backups).insert((at, id)));
+            }
             self.tables.insert(table, Arc::new(sorted));
         }
     }
 }
 
 impl Manifest {
+    /// Where a replaced file belongs.
+    fn set_for(
+        &mut self,
+        file: &StoredFile,
+        backups: &[RangeInclusive<u64>],
+    ) -> &mut OrdSet<(u64, FileId)> {
+        match file.is_history {
+            _ if is_backed_up(file, backups) => &mut self.backed_up,
+            true => &mut self.history,
+            false => &mut self.replaced,
+        }
+    }
+
     /// Forgets the `purged` files, and takes the `changed` ones in place of any with their ids.
     fn apply(
         &mut self,
@@ -162,6 +179,7 @@ impl Manifest {
             if let Some(at) = replaced {
                 self.replaced.remove(&(*at, id));
                 self.backed_up.remove(&(*at, id));
+                self.history.remove(&(*at, id));
             } else {
                 self.small_files.remove(entry.key(), entry.rows());
                 self.sparse_files.remove(&id);
@@ -170,8 +188,7 @@ impl Manifest {
         }
         for (id, file @ StoredFile { entry, .. }) in &changed {
             match file.replaced {
-                Some(at) if is_backed_up(file, backups) => _ = self.backed_up.insert((at, *id)),
-                Some(at) => _ = self.replaced.insert((at, *id)),
+                Some(at) => _ = self.set_for(file, backups).insert((at, *id)),
                 None => added.push(entry.clone()),
             }
             if file.replaced.is_none() && !file.holders().is_empty() {

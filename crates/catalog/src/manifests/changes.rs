@@ -32,14 +32,20 @@ pub enum Change {
         /// The statement names no `copies`, so it may replace no table that has more than the layout.
         keeps_copies: bool,
     },
-    /// The files are all that the table with the id `old` has from now on.
+    /// The files are all that the table of the [version](Table::version) `old` has from now on.
     Refill {
-        old: i64,
+        old: (i64, u32),
         definition: TableDefinition,
         layout: Layout,
         reason: crate::Refill,
         /// What the directory must follow.
         changes: Vec<crate::DirectoryChange>,
+    },
+    /// Gives the table other columns or rules. It has no files.
+    Alter {
+        table: Arc<Table>,
+        altered: Altered,
+        layout: Layout,
     },
     Append(Arc<Table>),
     /// Deletes rows, and appends the files. An updated row is deleted, and its new version appended.
@@ -63,6 +69,16 @@ pub enum Change {
     },
 }
 
+/// What an `ALTER TABLE` that writes no file makes of a table, besides its layout.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct Altered {
+    pub definition: TableDefinition,
+    /// The position that each column had. An added one had none.
+    pub sources: Vec<Option<usize>>,
+    /// What the directory must follow.
+    pub changes: Vec<crate::DirectoryChange>,
+}
+
 /// New holders for a file, unless it has been touched since the revision `changed`.
 pub struct Relisting {
     pub table: i64,
@@ -72,9 +88,20 @@ pub struct Relisting {
 }
 
 impl Change {
+    /// The one whose files it adds to, or takes from.
+    pub fn existing_table(&self) -> Option<&Arc<Table>> {
+        match self {
+            Self::Append(table) | Self::Modify { table, .. } | Self::Merge { table, .. } => {
+                Some(table)
+            }
+            Self::Create { .. } | Self::Refill { .. } | Self::Alter { .. } => None,
+        }
+    }
+
     pub fn definition(&self) -> &TableDefinition {
         match self {
             Self::Create { definition, .. } | Self::Refill { definition, .. } => definition,
+            Self::Alter { altered, .. } => &altered.definition,
             Self::Append(table) | Self::Modify { table, .. } | Self::Merge { table, .. } => {
                 &table.definition
             }
@@ -114,7 +141,9 @@ impl Catalog {
             Edit::ReadView(name, meaning)
         }));
         let keys_checked = |table: &Arc<Table>| {
-            let has_keys = self.layout(table)?.is_some_and(|it| !it.constraints.keys.is_empty());
+            // It may have been altered since, which adds no key.
+            let has_keys =
+                self.latest_layout(table.id)?.is_some_and(|it| !it.constraints.keys.is_empty());
             let premise = Edit::KeysChecked { table: table.clone(), revision };
             Result::<_>::Ok((has_keys && !files.is_empty()).then_some(premise))
         };
@@ -124,7 +153,8 @@ impl Catalog {
                 let (name, copies) = (definition.name.clone(), layout.copies);
                 edits
                     .extend((replace && keeps_copies).then_some(Edit::MostCopies { name, copies }));
-                let table = self.new_table(definition, Statistics::default())?;
+                let table =
+                    self.new_table(definition, Statistics::default(), layout.alterations.version)?;
                 edits.push(Edit::CreateTable {
                     table: table.clone(),
                     layout: Some(*layout),
@@ -133,10 +163,24 @@ impl Catalog {
                 table
             }
             Change::Refill { old, definition, layout, reason, changes } => {
-                let table = self.new_table(definition, Statistics::default())?;
+                let table =
+                    self.new_table(definition, Statistics::default(), layout.alterations.version)?;
                 edits.push(Edit::Refill { old, table: table.clone(), layout, reason });
                 edits.extend(changes.into_iter().map(Edit::Directory));
                 table
+            }
+            Change::Alter { table, altered: Altered { definition, sources, changes }, layout } => {
+                let next = layout.clone();
+                let revise = move |now: &Table| {
+                    let statistics = now.statistics.altered(&definition.schema, &sources, &next)?;
+                    Ok(Table { definition: definition.clone(), statistics, ..now.clone() })
+                };
+                crate::unreadable::encode_checked(
+                    &table.definition.name,
+                    &revise(&table)?.definition.schema,
+                )?;
+                let changes = changes.into_iter().map(Edit::Directory);
+                return self.edit([alter(table, layout, true, revise)].into_iter().chain(changes));
             }
             Change::Append(table) => {
                 edits.extend(keys_checked(&table)?);
@@ -156,24 +200,47 @@ impl Catalog {
                 if sorted.is_none() {
                     pass_on_numbers(merged.files(), &mut files);
                 }
-                return self.edit([Edit::Merge { table: table.id, files, merged, sorted }]);
+                return self.edit([Edit::Merge { table, files, merged, sorted }]);
             }
         };
-        let grow =
-            move |now: &Table| Ok(Table { statistics: grown(&now.statistics), ..now.clone() });
+        let version = table.layout_version;
+        let grow = move |now: &Table| {
+            let mut statistics = grown(&now.statistics);
+            // An empty table takes its columns' statistics from the files, which have other columns.
+            if now.layout_version != version && now.statistics.rows.0 == 0 {
+                statistics.columns = vec![Default::default(); now.definition.schema.fields().len()];
+            }
+            Ok(Table { statistics, ..now.clone() })
+        };
         edits.push(Edit::Append { table, files, privileges, grow: Box::new(grow) });
         self.edit(edits)
     }
 
     /// Has the table sorted by these columns from now on, in the background. The transaction needs an open write.
     pub fn cluster_by(&self, table: Arc<Table>, columns: Vec<usize>) -> Result<()> {
-        self.edit([Edit::ClusterBy { table, columns }])
+        let mut layout =
+            self.layout(&table)?.ok_or_else(|| Error::internal("a table is not stored"))?;
+        layout.cluster_by(&columns)?;
+        self.edit([alter(table, layout, false, |now| Ok(now.clone()))])
     }
 
     /// Notes the stored tables that an earlier version has dropped or replaced. A commit notes its own.
     pub fn note_dropped(&self, epoch: EpochId) -> Result<()> {
         self.commit_change(|db| mark_dropped(db, revise_in(db, epoch)?))
     }
+}
+
+/// The `layout` still has the version of `table`.
+fn alter(
+    table: Arc<Table>,
+    mut layout: Layout,
+    changes_columns: bool,
+    revise: impl Fn(&Table) -> Result<Table> + Send + Sync + 'static,
+) -> Edit {
+    let layout_version = table.layout_version + 1;
+    layout.alterations.version = layout_version;
+    let revise = move |now: &Table| Ok(Table { layout_version, ..revise(now)? });
+    Edit::Alter { table, layout: layout.into(), revise: Box::new(revise), changes_columns }
 }
 
 impl ManifestStore {
@@ -239,16 +306,13 @@ pub(crate) fn save_written(
             &values![table, layout.copies, layout.encode()?],
         )?;
     }
-    if let Some(columns) = &written.cluster_by {
-        let stored =
-            db.value::<Vec<u8>>("SELECT layout FROM stored_tables WHERE id = $1", &values![table])?;
-        let mut layout = Layout::decode(0, &stored.unwrap_or_default())?;
-        layout.cluster_by(columns)?;
+    if let Some(layout) = &written.altered {
         db.execute(
             "UPDATE stored_tables SET layout = $1 WHERE id = $2",
             &values![layout.encode()?, table],
         )?;
     }
+    let layout_version = written.files_version.unwrap_or_default();
     let mut files = files.iter().copied().map(NewFile::of).collect::<Result<Vec<_>>>()?;
     if written.sorted.is_some() {
         let carried_over = written.deleted.values().map(RowSet::len).sum();
@@ -258,6 +322,7 @@ pub(crate) fn save_written(
             db,
             revision,
             &written.merged,
+            layout_version,
             files.iter().map(|it| (it.id, it.shape.rows())),
         )?;
     }
@@ -266,7 +331,7 @@ pub(crate) fn save_written(
         (None, [rewritten]) => rewritten.record.level,
         (None, _) => 0,
     };
-    files.iter_mut().for_each(|file| file.level = level);
+    files.iter_mut().for_each(|file| (file.level, file.layout_version) = (level, layout_version));
     let unnumbered = Vec::from_iter(files.iter_mut().filter(|file| file.numbers.is_empty()));
     let rows: u64 = unnumbered.iter().map(|file| file.shape.rows().0).sum();
     let sql = "UPDATE stored_tables
@@ -292,11 +357,12 @@ pub(crate) fn mark_dropped(db: &Transaction, revision: u64) -> Result<()> {
 
 /// Those that are listed already are skipped.
 pub(super) fn add(db: &Transaction, table: i64, revision: u64, files: Vec<NewFile>) -> Result<()> {
-    let sql = "INSERT INTO stored_files (id, table_id, added, ordinal, changed, holders, record)
-               VALUES ($1, $2, $3, $4, $3, $5, $6) ON CONFLICT (id) DO NOTHING";
+    let sql = "INSERT INTO stored_files (id, table_id, added, ordinal, changed, holders, record, layout_version)
+               VALUES ($1, $2, $3, $4, $3, $5, $6, $7) ON CONFLICT (id) DO NOTHING";
     let rows = files.into_iter().enumerate().map(|(ordinal, file)| {
-        let (id, holders) = (file.id.to_string(), encode(&file.holders)?);
-        Ok(values![id, table, revision, ordinal, holders, file.encode_record()?])
+        let (id, holders, version) =
+            (file.id.to_string(), encode(&file.holders)?, file.layout_version);
+        Ok(values![id, table, revision, ordinal, holders, file.encode_record()?, version])
     });
     for some in &rows.chunks(FILES_AT_ONCE) {
         db.execute_each(sql, some.collect::<Result<Vec<_>>>()?)?;

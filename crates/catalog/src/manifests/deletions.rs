@@ -74,6 +74,9 @@ struct FileState {
     rows: Rows,
     replaced: Option<u64>,
     log: DeletionLog,
+    layout_version: u32,
+    /// A compaction has just copied all of its rows as they are, with their numbers.
+    is_copied_whole: bool,
 }
 
 /// The logs that one transaction of the database has read, and the deletes that it has yet to save.
@@ -199,12 +202,13 @@ impl DeletionLogs {
     }
 
     /// Takes the `old` files, as a compaction has read them, out of their table. The `new` ones have their
-    /// live rows, in the same order.
+    /// live rows, in the same order, and the columns of this `layout_version`.
     pub(super) fn replace(
         &mut self,
         db: &Transaction,
         revision: u64,
         old: &[Arc<FileEntry>],
+        layout_version: u32,
         new: impl Iterator<Item = (FileId, Rows)>,
     ) -> Result<()> {
         self.read(db, old.iter().filter_map(|entry| entry.stored_id()))?;
@@ -220,9 +224,11 @@ impl DeletionLogs {
                 unassigned.next_if(|(_, free)| free.is_empty());
             }
             let moved = MovedRows { dropped: entry.deleted.clone(), to };
-            let deleted_meanwhile =
-                self.take_out(entry, revision, Move::InOrder(moved.clone()))?.positions()?
-                    - entry.deleted_positions()?;
+            let file = self.take_out(entry, revision, Move::InOrder(moved.clone()))?;
+            file.is_copied_whole = file.log.all.is_none()
+                && file.layout_version == layout_version
+                && !entry.record.row_numbers.runs().is_empty();
+            let deleted_meanwhile = file.log.positions()? - entry.deleted_positions()?;
             moved.follow(&deleted_meanwhile, &mut self.unsaved)?;
         }
         Ok(())
@@ -240,7 +246,7 @@ impl DeletionLogs {
         let count = |deleted: &Option<Box<Deletions>>| deleted.as_ref().map_or(0, |it| it.rows.0);
         let (mut first_position, mut deleted_meanwhile) = (0, 0);
         for entry in old {
-            let log = self.take_out(entry, revision, Move::Sorted { first_position })?;
+            let log = &self.take_out(entry, revision, Move::Sorted { first_position })?.log;
             deleted_meanwhile += count(&log.all).abs_diff(count(&entry.deleted));
             first_position += entry.rows().0;
         }
@@ -248,13 +254,8 @@ impl DeletionLogs {
         if deleted_meanwhile == carried_over { Ok(()) } else { Err(rows_sorted()) }
     }
 
-    /// Marks a file as replaced, and returns its log. It fails if another compaction has moved its rows.
-    fn take_out(
-        &mut self,
-        entry: &FileEntry,
-        revision: u64,
-        how: Move,
-    ) -> Result<&mut DeletionLog> {
+    /// Marks a file as replaced. It fails if another compaction has moved its rows.
+    fn take_out(&mut self, entry: &FileEntry, revision: u64, how: Move) -> Result<&mut FileState> {
         let file = entry.stored_id().and_then(|id| Some((id, self.files.get_mut(&id)?)));
         let is_untaken = |file: &FileState| {
             file.log.moved.is_none() && (file.replaced.is_none() || file.has_no_live_row())
@@ -265,7 +266,7 @@ impl DeletionLogs {
         file.log.moved = Some(how);
         file.replaced.get_or_insert(revision);
         self.unsaved.entry(id).or_default();
-        Ok(&mut file.log)
+        Ok(file)
     }
 
     /// For after the new files have been added. A file that has lost its last row leaves its table.
@@ -282,10 +283,12 @@ impl DeletionLogs {
                 log.recent.drain(..log.recent.len().saturating_sub(RECENT_DELETES_KEPT));
             }
             let replaced = file.replaced.or(file.has_no_live_row().then_some(revision));
-            Ok(values![file.log.encode()?, replaced, revision, id.to_string()])
+            let is_history = replaced.is_some() && !file.is_copied_whole;
+            Ok(values![file.log.encode()?, replaced, revision, id.to_string(), is_history])
         });
         let sql =
-            "UPDATE stored_files SET deletions = $1, replaced = $2, changed = $3 WHERE id = $4";
+            "UPDATE stored_files SET deletions = $1, replaced = $2, changed = $3, is_history = $5
+                   WHERE id = $4";
         for some in &rows.chunks(FILES_READ_AT_ONCE) {
             db.execute_each(sql, some.collect::<Result<Vec<_>>>()?)?;
         }
@@ -300,12 +303,17 @@ impl DeletionLogs {
         {
             let places = (1..=some.len()).map(|at| format!("${at}")).join(", ");
             let sql = format!(
-                "SELECT id, record, replaced, deletions FROM stored_files WHERE id IN ({places})"
+                "SELECT id, record, replaced, deletions, layout_version FROM stored_files
+                 WHERE id IN ({places})"
             );
             self.files.extend(db.map(&sql, some, |row| {
                 let VersionedFile::V1(record) = decode(row, 1)?;
                 let (replaced, log) = (row.get(2)?, DeletionLog::decode(row, 3)?);
-                Ok((file_id(row, 0)?, FileState { rows: record.shape.rows(), replaced, log }))
+                let (rows, layout_version) = (record.shape.rows(), row.get(4)?);
+                Ok((
+                    file_id(row, 0)?,
+                    FileState { rows, replaced, log, layout_version, is_copied_whole: false },
+                ))
             })?);
         }
         Ok(())

@@ -1,5 +1,5 @@
 //! Files that hold no table's rows, and are kept all the same: for a query that began earlier, for
-//! a backup, or for a write that has yet to commit.
+//! a backup, for [earlier versions](super::versions) of their table, or for a write that has yet to commit.
 //!
 //! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
 //! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
@@ -28,10 +28,32 @@ impl Manifests {
         BTreeSet::from_iter(staying.map(|it| &it.holder.name)).len()
     }
 
-    /// The files of `manifest` that were out of their table by `revision`, and are in no kept backup.
-    pub fn spent_files(&self, manifest: &Manifest, revision: u64) -> impl Iterator<Item = FileId> {
+    /// Of the files that were out of a table by `revision` and are still listed: how many wait for their last
+    /// reader or for the end of a version, and how many a backup names.
+    pub fn count_left(&self, table: i64, revision: u64) -> [usize; 2] {
+        let Some(manifest) = self.tables.get(&table) else { return [0, 0] };
+        let replaced = manifest.all_replaced().filter(|(at, _)| *at <= revision).count();
+        let dropped = manifest
+            .dropped
+            .filter(|at| *at <= revision)
+            .map_or(0, |_| manifest.files.summary().files);
+        let unnamed = self.spent_files(manifest, revision, None).count();
+        [unnamed, replaced + dropped as usize - unnamed]
+    }
+
+    /// The files of `manifest` that were out of their table by `revision`, and are in no kept backup. Earlier
+    /// versions of the table keep those that left it at the revision `retained_from`, or later.
+    pub fn spent_files(
+        &self,
+        manifest: &Manifest,
+        revision: u64,
+        retained_from: Option<u64>,
+    ) -> impl Iterator<Item = FileId> {
         let replaced = manifest.replaced.iter().take_while(move |(at, _)| *at <= revision);
-        let dropped = manifest.dropped.filter(|at| *at <= revision).map(|at| {
+        let has_lapsed = move |at: &u64| *at <= revision && retained_from.is_none_or(|it| *at < it);
+        let replaced =
+            replaced.chain(manifest.history.iter().take_while(move |it| has_lapsed(&it.0)));
+        let dropped = manifest.dropped.filter(has_lapsed).map(|at| {
             let last_kept = backed_up_until(&self.backups, at);
             manifest.files.added_since(last_kept.map_or(0, |it| it.saturating_add(1)))
         });
@@ -91,6 +113,10 @@ impl ManifestStore {
                 "DELETE FROM stored_files WHERE id = $1 AND {left} <= $2 AND NOT EXISTS (
                      SELECT 1 FROM backups
                      WHERE earliest < {left} AND added <= coalesce(latest, added)
+                 ) AND NOT EXISTS (
+                     SELECT 1 FROM stored_tables WHERE id = table_id
+                     AND oldest_ended <= coalesce(replaced, dropped)
+                     AND (is_history = 1 OR replaced IS NULL)
                  )"
             );
             let deleted =
@@ -101,7 +127,8 @@ impl ManifestStore {
             let sql = "SELECT revision FROM purges WHERE table_id = $1
                        ORDER BY revision DESC LIMIT 1 OFFSET $2";
             let forgotten = db.value::<u64>(sql, &values![table, PURGES_KEPT])?;
-            let sql = "DELETE FROM stored_tables WHERE id = $1 AND dropped <= $2
+            let sql =
+                "DELETE FROM stored_tables WHERE id = $1 AND dropped <= $2 AND oldest_ended IS NULL
                        AND NOT EXISTS (SELECT 1 FROM stored_files WHERE table_id = $1)";
             db.execute(sql, &values![table, revision])?;
             let sql = "UPDATE stored_tables SET changed = $2, purged = coalesce($3, purged)

@@ -1,16 +1,34 @@
 //! What a stored table has beyond its schema: its copies, its constraints and the ids of its columns.
 
+use std::collections::BTreeMap;
+
+use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
+use datafusion::common::ScalarValue;
 use pivotwell_protocol::{Error, FieldId, Result, SqlState};
 use pivotwell_runtime::zones;
 use pivotwell_snapshot::FieldIds;
 use serde::{Deserialize, Serialize};
 
+use crate::statistics::{decode_batch, encode_batch};
+
 /// A layout as the catalog stores it. Postcard encodes by position, so a change to any type in it
 /// needs a new variant here, and a migration.
 #[derive(Serialize, Deserialize)]
 enum VersionedLayout {
-    V1 { rules: Vec<ColumnRule>, constraints: Constraints, fields: Fields, clustering: Clustering },
+    V1 {
+        rules: Vec<ColumnRule>,
+        constraints: Constraints,
+        fields: Fields,
+        clustering: Clustering,
+    },
+    V2 {
+        rules: Vec<ColumnRule>,
+        constraints: Constraints,
+        fields: Fields,
+        clustering: Clustering,
+        alterations: Alterations,
+    },
 }
 
 /// What `CREATE TABLE` fixes, beyond the schema.
@@ -22,6 +40,18 @@ pub struct Layout {
     pub constraints: Constraints,
     pub fields: Fields,
     pub clustering: Clustering,
+    pub alterations: Alterations,
+}
+
+/// What `ALTER TABLE` has changed without writing the table's files again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Alterations {
+    /// Each raises it. A [`Table`](crate::Table) fits only the layout of its own version.
+    pub version: u32,
+    /// Files of an earlier version than this have a column that has been dropped.
+    pub last_drop: u32,
+    /// What an added column is in the files that lack it, unless that is NULL: an Arrow IPC stream of one value.
+    pub initial_values: BTreeMap<FieldId, Vec<u8>>,
 }
 
 /// What `ALTER TABLE … CLUSTER BY` has set.
@@ -95,17 +125,28 @@ pub enum Rounding {
 impl Layout {
     /// All but its `copies`.
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
-        let Self { rules, constraints, fields, clustering, .. } = self.clone();
-        super::records::encode(&VersionedLayout::V1 { rules, constraints, fields, clustering })
+        let Self { rules, constraints, fields, clustering, alterations, .. } = self.clone();
+        super::records::encode(&VersionedLayout::V2 {
+            rules,
+            constraints,
+            fields,
+            clustering,
+            alterations,
+        })
     }
 
     pub(crate) fn decode(copies: usize, encoded: &[u8]) -> Result<Self> {
-        let VersionedLayout::V1 { rules, constraints, fields, clustering } =
-            postcard::from_bytes(encoded).map_err(Error::internal)?;
-        Ok(Self { copies, rules, constraints, fields, clustering })
+        Ok(match postcard::from_bytes(encoded).map_err(Error::internal)? {
+            VersionedLayout::V1 { rules, constraints, fields, clustering } => {
+                Self { copies, rules, constraints, fields, clustering, ..Self::default() }
+            }
+            VersionedLayout::V2 { rules, constraints, fields, clustering, alterations } => {
+                Self { copies, rules, constraints, fields, clustering, alterations }
+            }
+        })
     }
 
-    pub(crate) fn cluster_by(&mut self, columns: &[usize]) -> Result<()> {
+    pub fn cluster_by(&mut self, columns: &[usize]) -> Result<()> {
         if self.clustering.columns != columns {
             let level = self.clustering.level.checked_add(1).ok_or_else(|| {
                 Error::new(
@@ -117,6 +158,20 @@ impl Layout {
             self.clustering = Clustering { columns: columns.into(), level };
         }
         Ok(())
+    }
+}
+
+impl Alterations {
+    /// `value` has one row and one column.
+    pub fn set_initial_value(&mut self, column: FieldId, value: &RecordBatch) -> Result<()> {
+        self.initial_values.insert(column, encode_batch(value).map_err(Error::internal)?);
+        Ok(())
+    }
+
+    pub(crate) fn initial_value(&self, column: FieldId) -> Result<Option<ScalarValue>> {
+        let decode =
+            |encoded: &Vec<u8>| ScalarValue::try_from_array(decode_batch(encoded)?.column(0), 0);
+        self.initial_values.get(&column).map(decode).transpose().map_err(Error::internal)
     }
 }
 
@@ -134,6 +189,29 @@ impl Fields {
             column.name_without_id = Some(field.name().clone());
         }
         fields
+    }
+
+    /// Of the columns that were at these positions. Any other gets an id that no column has had.
+    pub fn altered(&self, sources: impl Iterator<Item = Option<usize>>) -> Self {
+        let mut last = self.last;
+        let columns = sources.map(|source| match source {
+            Some(at) => self.columns[at].clone(),
+            None => {
+                last.0 += 1;
+                StoredField { id: last, name_without_id: None }
+            }
+        });
+        Self { columns: columns.collect(), last }
+    }
+
+    /// For a table that is restored from `later`. It gives no id again that has been used since.
+    pub fn restored_from(self, later: &Self) -> Self {
+        Self { last: self.last.max(later.last), ..self }
+    }
+
+    /// For each column, its name in the files that have no ids, if they have it.
+    pub fn names_without_ids(&self) -> impl Iterator<Item = Option<&str>> {
+        self.columns.iter().map(|column| column.name_without_id.as_deref())
     }
 
     /// One for each column.

@@ -103,6 +103,10 @@ impl ChangedFiles {
             return Ok(Self { since, appended: 0, keys: Vec::new(), files: None });
         };
         let layout = Layout::decode(0, &row.get::<bytes::Bytes>(0)?)?;
+        if layout.alterations.version != table.layout_version {
+            // Its keys are at other positions by now. One without columns meets every file.
+            return Ok(Self { since, appended: row.get(1)?, keys: vec![Vec::new()], files: None });
+        }
         let (appended, purged, mut files): (u64, u64, _) = (row.get(1)?, row.get(2)?, None);
         // A recovery raises `purged`, and may bring in files whose revisions look older than `since`.
         if appended > since && purged <= since {

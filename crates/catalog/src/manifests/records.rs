@@ -19,7 +19,7 @@ use crate::{Row, Transaction, values};
 
 /// The rows of one table that have changed since a revision, for [`read_file`].
 pub(super) const CHANGED_FILES: &str =
-    "SELECT added, ordinal, changed, replaced, holders, record, amendments, deletions
+    "SELECT added, ordinal, changed, replaced, holders, record, amendments, deletions, is_history
      FROM stored_files WHERE table_id = $1 AND changed > $2";
 /// A query that began before all of these can no longer be taken over, and fails with 40001.
 const AMENDMENTS_KEPT: usize = 256;
@@ -48,6 +48,7 @@ pub(crate) struct NewFile {
     /// Of its rows, in their order. Empty until they have any.
     pub numbers: Vec<Range<u64>>,
     pub level: u8,
+    pub layout_version: u32,
     pub holders: Vec<DiskId>,
     pub strays_of: Option<FieldId>,
 }
@@ -60,6 +61,7 @@ impl NewFile {
             checksum: stored.checksum,
             size: file.size,
             level: 0,
+            layout_version: 0,
             shape: shape.clone(),
             strays_of: *strays_of,
             numbers: stored.row_numbers.clone(),
@@ -68,7 +70,7 @@ impl NewFile {
     }
 
     pub fn encode_record(self) -> Result<Vec<u8>> {
-        let Self { id, checksum, size, level, shape, numbers, holders, strays_of } = self;
+        let Self { id, checksum, size, level, shape, numbers, holders, strays_of, .. } = self;
         encode(&VersionedFile::V1(FileRecord {
             level,
             start: numbers.first().map_or(0, |run| run.start.into()),
@@ -99,7 +101,7 @@ pub(super) fn read_file(
     let id = entry.stored_id().ok_or_else(|| Error::internal("a listed file is not stored"))?;
     let placement = Arc::new(Placement { copies, holders: decode(row, 4)? });
     let (entry, changed, replaced) = (Arc::new(entry), row.get(2)?, row.get(3)?);
-    Ok((id, StoredFile { table, entry, placement, changed, replaced }))
+    Ok((id, StoredFile { table, entry, placement, changed, replaced, is_history: row.get(8)? }))
 }
 
 /// The file's `amendments`, with a home that follows its new `holders` from `revision` on.

@@ -91,7 +91,7 @@ pub fn parts(catalog: &Catalog) -> [Vec<u64>; 2] {
     let manifests = catalog.manifests().unwrap();
     let manifest = manifests.tables.values().next().unwrap();
     let in_use = manifest.files.iter().filter_map(|entry| entry.stored_id()).collect_vec();
-    let replaced = manifest.replaced.iter().chain(&manifest.backed_up).map(|(_, id)| id);
+    let replaced = manifest.all_replaced().map(|(_, id)| id);
     let kept = in_use.iter().chain(replaced).map(|id| id.part).sorted().collect();
     [in_use.iter().map(|id| id.part).collect(), kept]
 }
@@ -102,7 +102,13 @@ pub fn purge(catalog: &Catalog, table: i64) {
         (catalog.refresh().and_then(|()| catalog.manifests()).unwrap(), catalog.manifest_store());
     let all =
         |of: &Manifests| of.files.groups().flat_map(|it| it.1.files_from(0)).sorted().collect_vec();
-    let spent = manifests.spent_files(&manifests.tables[&table], u64::MAX >> 1).collect_vec();
+    let spent = manifests
+        .spent_files(
+            &manifests.tables[&table],
+            u64::MAX >> 1,
+            manifests.tables[&table].retained.oldest_ended,
+        )
+        .collect_vec();
     let mut listed = all(&manifests);
     store.purge(table, u64::MAX >> 1, &listed).unwrap();
     listed.retain(|id| !spent.contains(id));

@@ -54,8 +54,17 @@ pub(super) fn convert(db: &Transaction) -> Result<()> {
             let groups = RowGroup::from_zones(&row_groups, &zones, |key| fields?.get(key));
             let shape = FileShape::new(groups, SECTIONS_OF_A_STORED_FILE);
             numbers.extend(first_rows.get(&id).map(|&first| first..first + shape.rows().0));
-            let file =
-                NewFile { id, checksum, size, level: 0, shape, numbers, holders, strays_of: None };
+            let file = NewFile {
+                id,
+                checksum,
+                size,
+                level: 0,
+                layout_version: 0,
+                shape,
+                numbers,
+                holders,
+                strays_of: None,
+            };
             Ok(values![id.to_string(), file.encode_record()?])
         });
         let converted = converted.collect::<Result<Vec<_>>>()?;

@@ -26,7 +26,7 @@ const LEFT_OUT: &[&str] = &[
 ];
 /// Records have these, though not whole.
 const BY_CHANGES: &[&str] =
-    &["counters", "epochs", "tables", "stored_tables", "stored_files", "purges"];
+    &["counters", "epochs", "tables", "stored_tables", "stored_files", "table_versions", "purges"];
 
 #[test]
 fn every_table_is_replicated_unless_it_is_meant_not_to_be() {

@@ -16,7 +16,8 @@ use super::keys::KeyChecks;
 use super::{Commit, Uncommitted};
 use crate::contents::{Contents, Edit, Meaning, Written, conflict, not_gathered};
 use crate::manifests::{
-    DeletionLogs, has_more_copies, has_rows_since, release, revise_in, save_written,
+    DeletionLogs, VersionsOfCommit, has_more_copies, has_rows_since, release, revise_in,
+    save_written,
 };
 use crate::{Catalog, Transaction};
 
@@ -33,6 +34,7 @@ struct Additions<'a> {
     writes: BTreeSet<WriteId>,
     keys: KeyChecks,
     deletions: DeletionLogs,
+    versions: VersionsOfCommit,
 }
 
 impl Commit {
@@ -140,11 +142,15 @@ impl Catalog {
         crate::counts::save(db, &after.auto_analyze)?;
         // Their files move from their own manifests to the tables'.
         release(db, additions.writes)?;
+        let written = additions.by_table.iter().map(|(table, it)| (*table, &it.0, &it.1[..]));
+        let ended =
+            additions.versions.end(db, &shared.manifests, [&before, &after], written, revision)?;
         for (&table, (written, files)) in &additions.by_table {
             let revision = revision.ok_or_else(lacks_files)?;
             save_written(db, revision, table, written, files, &mut additions.deletions)?;
         }
         revision.map(|revision| additions.deletions.save(db, revision)).transpose()?;
+        ended.begin_next(db, &after)?;
         Ok(outcomes)
     }
 
@@ -161,10 +167,10 @@ impl Catalog {
         uncommitted.check_premises(db)?;
         uncommitted.check_query_reads(db, before, after)?;
         let mut deleted = Vec::new();
-        for written in after.written.values().filter(|it| !it.deleted.is_empty()) {
+        for (table, written) in after.written.iter().filter(|it| !it.1.deleted.is_empty()) {
             let [own, committed] = written.deleted_by_origin();
-            deleted
-                .extend([own, additions.deletions.locate(db, committed, u64::MAX)?.all_found()?]);
+            let committed = additions.deletions.locate(db, committed, u64::MAX)?.all_found()?;
+            deleted.extend([(*table, own), (*table, committed)]);
         }
         let beside = |table| additions.by_table.get(&table).map_or(&[][..], |(_, files)| files);
         additions.keys.check(db, (uncommitted, commit), after, beside)?;
@@ -175,13 +181,18 @@ impl Catalog {
         additions.keys.end_turn_of(db, uncommitted)?;
         let stored = commit.files.values().flatten().filter_map(WrittenFile::stored_id);
         additions.writes.extend(stored.map(|id| id.write));
-        deleted.into_iter().for_each(|rows| additions.deletions.delete(rows));
+        additions.versions.note_edits(&uncommitted.edits);
+        for (table, rows) in deleted {
+            additions.versions.note_deleted(table, &rows);
+            additions.deletions.delete(rows);
+        }
         uncommitted.commit_id.iter().try_for_each(|it| it.save(db, self.member().0))?;
         crate::audit::save(db, &uncommitted.edits)?;
         for (table, written) in &after.written {
             let (all, files) =
                 additions.by_table.entry(*table).or_insert_with(|| (written.clone(), Vec::new()));
             all.changes_rows |= written.changes_rows;
+            all.note_files_of(written.files_version);
             files.extend(&commit.files[table]);
         }
         Ok(())

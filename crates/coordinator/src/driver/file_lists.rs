@@ -16,7 +16,9 @@ const SMALL: Bytes = Bytes::mib(1);
 impl Driver {
     pub(super) fn admit_file_lists(&self, owned: &Owned, query: &Query) -> Result<()> {
         let lists = query.tables.iter().map(|table| &table.files);
-        let own = lists.filter(|it| !matches!(it.name(), SnapshotName::Stored { .. }));
+        let own = lists.filter(|it| {
+            !matches!(it.name(), SnapshotName::Stored { .. } | SnapshotName::Past { .. })
+        });
         let sizes = own.map(|it| it.files().summary());
         let each = sizes.map(|it| BYTES_A_FILE * it.files + BYTES_A_ROW_GROUP * it.row_groups);
         let wanted = Bytes(each.sum());

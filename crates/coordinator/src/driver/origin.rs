@@ -87,7 +87,8 @@ impl Origin {
 pub fn stored_tables_of(encoded: &[u8]) -> Vec<(i64, u64)> {
     let tables = Origin::decode(encoded).map(|(origin, _)| origin.query.tables).unwrap_or_default();
     let stored = tables.iter().filter_map(|it| match *it.files.name() {
-        SnapshotName::Stored { table, revision, .. } => Some((table, revision)),
+        SnapshotName::Stored { table, revision, .. }
+        | SnapshotName::Past { table, revision, .. } => Some((table, revision)),
         SnapshotName::Inline | SnapshotName::Listed { .. } => None,
     });
     stored.collect()

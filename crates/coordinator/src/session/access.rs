@@ -53,6 +53,7 @@ impl Command {
             | CreateView(_)
             | Ddl(_)
             | AlterColumns
+            | Restore(_)
             | SetStatistics
             | Analyze
             | Vacuum(_) => Audience::ByRights,

@@ -142,16 +142,17 @@ impl Engine {
             let who = directory.principal(&reader.into())?;
             for relation in directory.visible(&who) {
                 let full = directory.name_of(relation);
-                let table =
-                    catalog.table(&full.to_string()).filter(|it| directory.entry_of(it).is_some());
+                let table = catalog
+                    .table_with_layout(&full.to_string())?
+                    .filter(|it| directory.entry_of(&it.0).is_some());
                 let (columns, layout, is_view) = match (&relation.kind, table) {
                     (RelationKind::View(links), _)
                         if let Some(columns) = views.get(&links.body) =>
                     {
                         (columns.0.clone(), None, true)
                     }
-                    (_, Some(table)) => {
-                        (Rules::left_out(&table.definition.schema), catalog.layout(&table)?, false)
+                    (_, Some((table, layout))) => {
+                        (Rules::left_out(&table.definition.schema), layout, false)
                     }
                     _ => continue,
                 };

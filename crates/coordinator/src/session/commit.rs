@@ -3,7 +3,7 @@
 
 use futures::FutureExt;
 use itertools::Itertools;
-use pivotwell_catalog::{Author, KeysInDoubt, Table, conflict};
+use pivotwell_catalog::{Author, KeysInDoubt, Table, conflict, keys_conflict};
 use pivotwell_dialect::quote_identifier;
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 use std::sync::Arc;
@@ -102,7 +102,16 @@ async fn check_keys_in_doubt(context: &Context<'_>) -> Result<()> {
     let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
     for KeysInDoubt { table, checked } in context.off_thread(asking).await? {
         let _left_out = context.tables.leave_out(checked);
-        check_keys(context, &table).await?;
+        if let Err(error) = check_keys(context, &table).await {
+            let now = context.tables.catalog().table(&table.definition.name);
+            let is_altered =
+                now.is_some_and(|it| it.id == table.id && it.version() != table.version());
+            return Err(if is_altered && error.state != SqlState::QUERY_CANCELED {
+                keys_conflict()
+            } else {
+                error
+            });
+        }
     }
     Ok(())
 }

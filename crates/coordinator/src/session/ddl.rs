@@ -14,6 +14,7 @@ mod drop;
 mod grant;
 mod owned;
 mod truncate;
+mod undrop;
 mod users;
 mod words;
 
@@ -40,6 +41,7 @@ pub(super) enum Ddl {
     Grant(grant::Grant),
     Owned(owned::Owned),
     Truncate(Vec<WrittenName>),
+    Undrop(WrittenName),
     Users(UserChange),
 }
 
@@ -58,6 +60,7 @@ impl Ddl {
             |words| Ok(comment::parse(words)?.map(Self::Comment)),
             |words| Ok(owned::parse(words)?.map(Self::Owned)),
             |words| Ok(truncate::parse(words)?.map(Self::Truncate)),
+            |words| Ok(undrop::parse(words)?.map(Self::Undrop)),
         ];
         for parse in parsers {
             let mut words = Words::new(tokens);
@@ -80,6 +83,7 @@ impl Ddl {
             Self::Grant(grant) => grant.tag(),
             Self::Owned(owned) => owned.tag(),
             Self::Truncate(_) => "TRUNCATE TABLE",
+            Self::Undrop(_) => "UNDROP TABLE",
             Self::Users(change) => users::tag(change),
         }
         .into()
@@ -90,6 +94,7 @@ impl Ddl {
         match self {
             Self::ClusterBy(cluster) => Some(&cluster.table),
             Self::Truncate(tables) => tables.first(),
+            Self::Undrop(table) => Some(table),
             _ => None,
         }
     }
@@ -107,6 +112,7 @@ impl Ddl {
             Self::Grant(grant) => grant.run(context),
             Self::Owned(owned) => owned.run(context).await,
             Self::Truncate(tables) => truncate::run(&tables, context),
+            Self::Undrop(table) => undrop::run(&table, context),
             Self::Users(change) => users::run(&change, context),
         }
     }

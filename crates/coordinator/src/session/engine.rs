@@ -45,6 +45,8 @@ pub struct Engine {
     pub(super) sandboxes: Arc<Sandboxes>,
     pub(super) export_memory: Arc<dyn MemoryPool>,
     pub(super) view_upgrades: ViewUpgrades,
+    /// When this coordinator last gave up versions of tables for want of room.
+    pub(super) versions_given_up: parking_lot::Mutex<Option<std::time::Instant>>,
 }
 
 impl Engine {
@@ -92,6 +94,7 @@ impl Engine {
             sandboxes,
             export_memory,
             view_upgrades: ViewUpgrades::default(),
+            versions_given_up: Default::default(),
         })
     }
 

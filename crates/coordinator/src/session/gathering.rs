@@ -37,7 +37,7 @@ impl Context<'_> {
         let (user, transaction) =
             (self.identity.name.clone(), (self.tables.catalog().clone(), author, term));
         let member = Member { rows, user, transaction, is_decided: is_decided.clone(), outcome };
-        match self.engine.gathering.queues.lock().entry(table.id) {
+        match self.engine.gathering.queues.lock().entry(table.version()) {
             Entry::Occupied(queue) => queue.into_mut().push(member),
             Entry::Vacant(place) => {
                 place.insert(vec![member]);
@@ -57,7 +57,7 @@ impl Context<'_> {
 
 impl Engine {
     async fn serve_queue(self: Arc<Self>, table: Arc<Table>, layout: Layout) {
-        while let Some(group) = self.gathering.next_group(table.id) {
+        while let Some(group) = self.gathering.next_group(table.version()) {
             let (engine, table, layout) = (self.clone(), table.clone(), layout.clone());
             // In a task of its own, so that the queue is still served after a panic.
             let _ = tokio::spawn(async move {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
-use pivotwell_catalog::{Layout, TableDefinition};
+use pivotwell_catalog::{Altered, DirectoryChange, Layout, Refill, TableDefinition};
 use pivotwell_sql::tables::Modifying;
 use pivotwell_sql::tables::remote::{Changes, SentQuery};
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,7 @@ pub enum Task {
     Describe,
     /// `(Vec<Parameter>, Option<SentSchema>)`: its parameters, and the columns of its `RETURNING`.
     DescribeWrite,
-    /// `(i64, SentSchema)`: the id of the table that it loads, and the columns.
+    /// `((i64, u32), SentSchema)`: the version of the table that it loads, and the columns.
     DescribeLoad,
     /// Nothing. Its tables gain the columns of their new files, if its answer would show those.
     LookForColumns,
@@ -69,12 +69,14 @@ pub struct Inputs {
 pub struct SentWrite {
     /// The table to make. Otherwise the rows are appended.
     pub creates: Option<NewTable>,
+    /// Set by an `ALTER TABLE` that writes no file.
+    pub alters: Option<Altered>,
     pub layout: Layout,
     pub rows: Option<SentQuery>,
     pub if_not_exists: bool,
     /// Those that its query reads.
     pub views: Vec<String>,
-    /// Set by `ALTER TABLE`: the positions of the columns that it adds.
+    /// Set by `ALTER TABLE`: the positions of the columns that it computes.
     pub added_columns: Vec<usize>,
     /// Set if the rows are changes.
     pub modifying: Option<Modifying>,
@@ -89,6 +91,6 @@ pub struct NewTable {
     pub definition: TableDefinition,
     pub replace: bool,
     pub keeps_copies: bool,
-    /// Set by `ALTER TABLE`: the id of the table that it refills, and what the directory must follow.
-    pub alters: Option<(i64, Vec<pivotwell_catalog::DirectoryChange>)>,
+    /// The version of the table that it takes the place of, why, and what the directory must follow.
+    pub refills: Option<((i64, u32), Refill, Vec<DirectoryChange>)>,
 }

@@ -78,7 +78,12 @@ impl Engine {
         let (manifests, mut merges) = (self.catalog().manifests()?, Vec::new());
         let tables = self.catalog().tables().into_iter();
         for table in tables.filter(|it| it.definition.check_readable().is_ok()) {
-            let Some(manifest) = manifests.tables.get(&table.id) else { continue };
+            let manifest = manifests.tables.get(&table.id);
+            let Some(manifest) =
+                manifest.filter(|it| it.layout.alterations.version == table.layout_version)
+            else {
+                continue;
+            };
             for mut files in choose(manifest) {
                 let mut claimed = self.compactions.claimed.lock();
                 files.retain(|file| !claimed.contains(file));

@@ -381,3 +381,15 @@ pub(super) fn sql_type(data_type: &DataType) -> Option<String> {
     };
     Some(name.into())
 }
+
+/// The positions of the parameters that `part` names.
+pub fn used_in(part: &Expr) -> Vec<usize> {
+    let mut used = Vec::new();
+    let _ = visit_expressions(part, |expr| {
+        if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr {
+            used.extend(index(name));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    used
+}

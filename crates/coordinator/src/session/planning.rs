@@ -118,8 +118,8 @@ impl Planning {
         .await
     }
 
-    /// The id of the table that it loads, and the columns.
-    pub async fn describe_load(self) -> Result<(i64, SchemaRef)> {
+    /// The version of the table that it loads, and the columns.
+    pub async fn describe_load(self) -> Result<((i64, u32), SchemaRef)> {
         self.run(Task::DescribeLoad, |(table, SentSchema(columns)), _| Ok((table, columns))).await
     }
 

@@ -94,6 +94,7 @@ impl Planning {
         let restore = move |write: SentWrite, tables: &TableServer| {
             let SentWrite {
                 creates,
+                alters,
                 layout,
                 rows,
                 if_not_exists,
@@ -104,9 +105,8 @@ impl Planning {
                 added_columns,
             } = write;
             let change = match creates {
-                Some(NewTable { definition, alters: Some((old, changes)), .. }) => {
-                    let (layout, reason) = (layout.clone(), pivotwell_catalog::Refill::Alter);
-                    Change::Refill { old, definition, layout, reason, changes }
+                Some(NewTable { definition, refills: Some((old, reason, changes)), .. }) => {
+                    Change::Refill { old, definition, layout: layout.clone(), reason, changes }
                 }
                 Some(NewTable { definition, replace, keeps_copies, .. }) => Change::Create {
                     definition,
@@ -114,6 +114,9 @@ impl Planning {
                     replace,
                     keeps_copies,
                 },
+                None if let Some(altered) = alters => {
+                    Change::Alter { table: tables.written()?, altered, layout: layout.clone() }
+                }
                 None => Change::Append(tables.written()?),
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;

@@ -9,8 +9,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 /// `None` unless the change replaces a table and drops some of its keys, `NOT NULL`s or defaults.
 pub fn notice(change: &Change, catalog: &Catalog) -> Result<Option<Error>> {
     let Change::Create { definition, layout, replace: true, .. } = change else { return Ok(None) };
-    let Some(old) = catalog.table(&definition.name) else { return Ok(None) };
-    let Some(old_layout) = catalog.layout(&old)? else { return Ok(None) };
+    let Some((old, Some(old_layout))) = catalog.table_with_layout(&definition.name)? else {
+        return Ok(None);
+    };
     let kept = rules(&definition.schema, layout);
     let mut dropped = rules(&old.definition.schema, &old_layout);
     dropped.retain(|rule| !kept.contains(rule));

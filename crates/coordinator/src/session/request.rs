@@ -1,9 +1,11 @@
 //! From a query's text to its plan, and to its rows if it needs no worker. All of this runs in a
 //! [sandbox](crate::sandbox).
 
+mod alteration;
 mod any_keys;
 mod modification;
 mod once;
+mod past;
 mod rounding;
 mod write;
 
@@ -154,7 +156,7 @@ impl Request {
 
     /// The columns of a view of this query, those of the relations that it names, and which those are.
     pub async fn describe_view(mut self) -> Result<(SchemaRef, Reads, FullNames)> {
-        let pinned = self.pin().await?;
+        let pinned = self.pin_timed(self.statement.query()?).await?;
         let mut reads = pinned.views.reads(&pinned.state).await?;
         let directory = self.host.tables.directory()?;
         // The types in a view's plan are provisional.
@@ -272,7 +274,13 @@ impl Request {
     }
 
     /// Also finds the types of the parameters that have none.
-    async fn pin_query(&mut self, written: Box<ast::Query>) -> Result<Pinned> {
+    async fn pin_query(&mut self, mut written: Box<ast::Query>) -> Result<Pinned> {
+        self.compute_times(&mut written).await?;
+        self.pin_timed(written).await
+    }
+
+    /// For a query whose times have been computed.
+    async fn pin_timed(&mut self, written: Box<ast::Query>) -> Result<Pinned> {
         let (Resolved { query, views, named, full_names }, state) =
             self.resolve_and_pin(&written)?;
         self.views.extend(views.view_names());

@@ -9,15 +9,19 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::Query;
 use pivotwell_catalog::{
-    Directory, FullNames, Need, Principal, Privilege, QualifiedName, RelationEntry, RelationKind,
-    ViewLinks, WrittenName, conflict,
+    Directory, FullNames, Need, PastName, Principal, Privilege, QualifiedName, RelationEntry,
+    RelationKind, ViewLinks, WrittenName, conflict,
 };
-use pivotwell_dialect::{Found, Meaning, ReadColumn, Relations, StoredView, UsedRelations};
+use pivotwell_dialect::{
+    Found, Meaning, ReadColumn, Relations, StoredView, UsedRelations, no_past_of,
+};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::system::SYSTEM;
 use pivotwell_sql::tables::remote::RemoteTables;
+use pivotwell_sql::tables::same_columns;
 
 use super::pg_catalog;
 
@@ -150,6 +154,28 @@ impl Relations for Resolver<'_> {
             relation,
             then.schema,
         )
+    }
+
+    /// Today's rights apply. A grant on a column covers it only as far back as it was the same column.
+    fn resolve_past(&self, schema: Option<&str>, name: &str, time: i64) -> Result<Meaning> {
+        if is_built_in(schema, name) {
+            return Err(no_past_of("of a system table"));
+        }
+        let relation = self.directory.find_rows(self.reader, &written(schema, name))?;
+        self.directory.authorize(self.reader, relation, Need::OnSomeColumn(Privilege::Select))?;
+        let RelationKind::Table(id) = relation.kind else { return Err(no_past_of("of a view")) };
+        let QualifiedName { schema, .. } = self.directory.name_of(relation);
+        let time = DateTime::from_timestamp_micros(time)
+            .ok_or_else(|| Error::internal("a time is out of range"))?;
+        let past = PastName { table: self.directory.name_of(relation).to_string(), time };
+        let mut granted_columns =
+            self.directory.granted_columns(self.reader, relation, Privilege::Select);
+        if let Some(granted) = &mut granted_columns {
+            let versions = self.tables.past_table(&past)?;
+            let same = same_columns(versions.each_ref().map(|(table, layout)| (table, layout)));
+            granted.retain(|it| same.contains(it));
+        }
+        Ok(Meaning::Table(Found { full_name: past.to_string(), schema, granted_columns }, id))
     }
 
     fn is_open(&self, schema: Option<&str>, name: &str, within: &str) -> bool {

@@ -9,6 +9,7 @@ pub(super) mod maintenance;
 mod missing;
 mod one_row;
 pub(super) mod prepared;
+pub(super) mod restore;
 mod utility;
 pub(super) mod vacuum;
 
@@ -26,6 +27,7 @@ use self::copy_out::CopyOptions;
 use self::create_view::CreateView;
 use self::maintenance::Maintenance;
 use self::prepared::Prepared;
+use self::restore::Restore;
 use self::vacuum::Vacuum;
 use super::ddl::{self, Ddl};
 use super::endless::may_limit_joined_recursion;
@@ -66,8 +68,9 @@ pub(super) enum Command {
     CreateExternal,
     /// `ALTER TABLE … SET (…)`.
     SetStatistics,
-    /// `ALTER TABLE` for columns and keys, which writes the table again.
+    /// `ALTER TABLE` for columns and keys, which may write the table again.
     AlterColumns,
+    Restore(Restore),
     /// Creates a stored table, or changes the rows of one.
     Write {
         returns: bool,

@@ -42,7 +42,7 @@ impl StoredLimit {
             (catalog.directory()?, catalog.outside().directory()?, catalog.written());
         let grown = directory.relations().filter(|it| {
             let RelationKind::Table(id) = it.kind else { return false };
-            written.get(&id).is_some_and(|it| !it.files.is_empty())
+            written.get(&id).is_some_and(|it| !it.files.is_empty() || it.undropped.is_some())
                 || !is_admin && before.owner_of(it.id).is_some_and(|owner| owner != it.owner)
         });
         let mut owners = BTreeSet::from_iter(grown.map(|it| it.owner));
@@ -54,7 +54,7 @@ impl StoredLimit {
         Ok(())
     }
 
-    fn of(
+    pub fn of(
         owner: RoleId,
         left_out: Option<&RelationKind>,
         catalog: &Catalog,
@@ -71,6 +71,10 @@ impl StoredLimit {
             .filter_map(|it| if let RelationKind::Table(id) = it.kind { Some(id) } else { None });
         let used = catalog.stored_bytes(ids)?;
         Ok(Some(Self { limit: quotas.limits(&who.name).stored, owner: who.name, used }))
+    }
+
+    pub fn room(&self) -> Bytes {
+        Bytes(self.limit.0.saturating_sub(self.used.0))
     }
 
     /// Fails unless there is room for so many `more`.

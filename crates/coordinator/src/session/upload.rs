@@ -42,7 +42,7 @@ pub struct Part {
 pub struct Upload {
     statement: Statement,
     load: Load,
-    table: i64,
+    table: (i64, u32),
     sent: Option<SentSchema>,
     /// Those that each row has.
     pub columns: SchemaRef,

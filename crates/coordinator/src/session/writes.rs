@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::TryStreamExt;
-use pivotwell_catalog::{AsOf, Change, Layout, WriteSource, not_gathered};
+use pivotwell_catalog::{AsOf, Change, Layout, WriteSource, conflict, not_gathered};
 use pivotwell_executor::compile::changes::ChangeReport;
 use pivotwell_formats::write::written_files;
 use pivotwell_protocol::{Bytes, Error, Result, RowOrder, Rows, Settings, SqlState, Totals};
@@ -173,6 +173,11 @@ impl Writer {
             returning,
             computed,
         } = writing;
+        // Its files would have their columns under the wrong ids.
+        if change.existing_table().is_some_and(|it| it.layout_version != layout.alterations.version)
+        {
+            return Err(conflict(&change.definition().name));
+        }
         let schema = change.definition().schema.clone();
         let beginning = self.engine.storage.begin_write(&change.definition().name, layout.copies);
         let write = self.interrupt.guard(beginning).await?;

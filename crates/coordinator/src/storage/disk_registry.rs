@@ -52,6 +52,8 @@ pub(super) struct Member {
     pub changes_recorded: u64,
     /// The catalog lists no copy that was missing when this run of its worker began.
     pub reconciled: bool,
+    /// How much more it can store, as it last said.
+    pub room: Option<Bytes>,
     /// The catalog lists it, and so would know it under another name. Only a proven one adds a disk.
     pub is_listed: bool,
     /// It has said what it knows of the catalog, in any run since this coordinator started.
@@ -179,6 +181,7 @@ impl DiskRegistry {
                 changes: earlier.map_or(0, |it| it.changes) + 1,
                 changes_recorded: 0,
                 reconciled: false,
+                room: None,
                 is_listed: false,
                 has_spoken: earlier.is_some_and(|it| it.has_spoken),
                 ahead: earlier.and_then(|it| it.ahead),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use pivotwell_catalog::{Actor, LEASE, Manifests, is_uncommitted};
 use pivotwell_protocol::{
-    CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Inventory,
+    Bytes, CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Inventory,
     InventoryScope, Result, SqlState,
 };
 use pivotwell_replication::{Epochs, Fate, ReplicaSet};
@@ -22,6 +22,8 @@ const FOR_DELETING: Duration = Duration::from_secs(6);
 const FILES_A_PURGE: usize = 1024;
 /// So that a large table which has been dropped holds up no repair.
 const MOST_PURGED_A_ROUND: usize = 16 * FILES_A_PURGE;
+/// Of a disk's room for tables, their earlier versions leave so much free.
+const RESERVE_PERCENT: u64 = 10;
 
 impl Storage {
     /// The keeper first forgets the files that nothing needs any more, which makes them orphans.
@@ -42,7 +44,10 @@ impl Storage {
             catalog.note_dropped(own)?;
             self.report()?;
         }
-        let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
+        // Whoever reads a version has reported a pin before that was forgotten. So the epochs are read after
+        // the manifests that say which versions are.
+        let (earlier, epochs, manifests) =
+            (catalog.manifests()?, catalog.epochs()?, catalog.manifests()?);
         let mut in_transit = self.0.in_transit.lock();
         in_transit.catch_up(catalog)?;
         // The replicas must first know which backups are still kept.
@@ -55,13 +60,19 @@ impl Storage {
                 ended.extend((epochs.fate(first) != Fate::Wait).then_some(first.write));
                 continue;
             }
-            let oldest_read = epochs.oldest_read(table).min(in_transit.oldest_read(table));
+            let oldest_read =
+                epochs.oldest_read(table).min(in_transit.oldest_read(table)).min(earlier.revision);
+            let retained_from = earlier.tables.get(&table).and_then(|it| it.retained.oldest_ended);
             let purge = |files: &[_]| catalog.manifest_store().purge(table, oldest_read, files);
-            if manifest.is_empty() && manifest.dropped.is_some_and(|at| at <= oldest_read) {
+            if manifest.is_empty()
+                && retained_from.is_none()
+                && manifest.dropped.is_some_and(|at| at <= oldest_read)
+            {
                 purge(&[])?;
             } else if knows_backups {
-                let spent =
-                    Vec::from_iter(manifests.spent_files(manifest, oldest_read).take(may_purge));
+                let spent = Vec::from_iter(
+                    manifests.spent_files(manifest, oldest_read, retained_from).take(may_purge),
+                );
                 may_purge -= spent.len();
                 for some in spent.chunks(FILES_A_PURGE) {
                     purge(some).and_then(|()| catalog.manifests())?;
@@ -75,6 +86,31 @@ impl Storage {
             catalog.manifest_store().release(&ended)?;
         }
         catalog.manifests()
+    }
+
+    /// What the earlier versions of tables may take of each disk that has answered: all that the tables leave,
+    /// less a reserve for the writes to come.
+    pub fn room_for_versions(&self, manifests: &Manifests) -> BTreeMap<DiskId, Bytes> {
+        let dropped = manifests
+            .tables
+            .iter()
+            .filter(|(id, it)| it.dropped.is_some() && !is_uncommitted(**id));
+        let in_use = manifests.files.in_use(dropped.map(|(id, _)| *id));
+        let disk_registry = self.0.disk_registry.borrow();
+        let rooms = disk_registry.members.iter().filter(|(_, it)| it.serves()).filter_map(
+            |(disk, member)| {
+                let capacity = member.room?.0 + manifests.files.listed_on(*disk).bytes.0;
+                let taken =
+                    in_use.get(disk).map_or(0, |it| it.bytes.0) + capacity / 100 * RESERVE_PERCENT;
+                Some((*disk, Bytes(capacity.saturating_sub(taken))))
+            },
+        );
+        rooms.collect()
+    }
+
+    /// How much more all disks can store, as they last said.
+    pub fn room(&self) -> Bytes {
+        self.0.disk_registry.borrow().members.values().filter_map(|it| it.room).sum()
     }
 
     /// Every coordinator times the others' silences, by its own clock, and the keeper ends them.

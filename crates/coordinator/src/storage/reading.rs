@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use chrono::{DateTime, Utc};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::MutexGuard;
@@ -66,18 +67,28 @@ impl FileDirectory for Storage {
 
     fn attach(&self, snapshot: &mut TableSnapshot) -> Result<()> {
         let catalog = &self.0.catalog;
-        let (table, revision, own) = match snapshot.name().clone() {
+        let (table, revision) = match snapshot.name().clone() {
             SnapshotName::Inline => return Ok(()),
             SnapshotName::Listed { digest } => {
                 return snapshot.attach(catalog.listing(digest)?, None);
             }
-            SnapshotName::Stored { table, revision, own } => (table, revision, own),
+            SnapshotName::Stored { table, revision, .. }
+            | SnapshotName::Past { table, revision, .. } => (table, revision),
         };
         catalog.refresh()?;
         let manifest = catalog.manifests()?.tables.get(&table).cloned().unwrap_or_default();
         let pin = self.add_pin(&mut self.0.snapshots.lock(), table, &manifest, revision);
-        let committed = catalog.manifest_store().files_as_of(table, &manifest, revision)?;
-        snapshot.attach(committed.apply(&[], own.to_vec()), Some(pin))
+        let store = catalog.manifest_store();
+        let files = match snapshot.name() {
+            SnapshotName::Past { seen, .. } => {
+                store.past_files_again(table, &manifest, [revision, *seen])?
+            }
+            SnapshotName::Stored { own, .. } => {
+                store.files_as_of(table, &manifest, revision)?.apply(&[], own.to_vec())
+            }
+            SnapshotName::Inline | SnapshotName::Listed { .. } => return Ok(()),
+        };
+        snapshot.attach(files, Some(pin))
     }
 }
 
@@ -90,14 +101,39 @@ impl StoredFiles for Storage {
         .boxed()
     }
 
+    fn pin_past(
+        &self,
+        table: i64,
+        revision: u64,
+        time: DateTime<Utc>,
+    ) -> BoxFuture<'_, Result<Option<TableSnapshot>>> {
+        async move {
+            self.await_disks().await?;
+            self.blocking(move |storage| storage.past_snapshot(table, revision, time)).await
+        }
+        .boxed()
+    }
+
     fn check(&self) -> BoxFuture<'_, Result<()>> {
         self.await_disks().boxed()
     }
 
     fn count(&self, table: &Table) -> Result<FileCounts> {
         let manifests = self.0.catalog.manifests()?;
-        let manifest = manifest_of(&manifests, table)?;
+        // The transaction that asks may have brought it back.
+        let manifest = manifests
+            .tables
+            .get(&table.id)
+            .map_or_else(|| manifest_of(&manifests, table), |it| Ok(it))?;
+        let relation = self.0.catalog.directory()?.entry_of(table).map(|it| it.id);
+        let versions = manifests.tables.iter().filter(|(id, it)| {
+            **id == table.id || relation.is_some() && it.retained.relation == relation
+        });
+        let (ids, versions): (Vec<i64>, Vec<_>) = versions.unzip();
+        let retained = versions.into_iter().flat_map(|it| manifests.retained_files(it));
         Ok(FileCounts {
+            retained_since: self.0.catalog.manifest_store().retained_since(&manifests, &ids)?,
+            retained_bytes: Some(retained.map(|(_, file)| file.size()).sum()),
             files: manifest.files.summary().files,
             copies: Some(manifest.layout.copies as u64),
             bytes: Some(manifest.files.summary().size),
@@ -201,6 +237,31 @@ impl Storage {
             Ok(TableSnapshot::stored(name, manifest.files.clone(), fields, pin))
         });
         pinned.collect()
+    }
+
+    /// Its pin is older than the horizon that this coordinator has reported. So the pin is reported first, and
+    /// the version is looked up after that: either it is gone by then, or the keeper knows of the pin.
+    fn past_snapshot(
+        &self,
+        table: i64,
+        revision: u64,
+        time: DateTime<Utc>,
+    ) -> Result<Option<TableSnapshot>> {
+        let (catalog, (mut snapshots, manifests)) = (&self.0.catalog, self.lock_snapshots()?);
+        let Some(manifest) = manifests.tables.get(&table) else { return Ok(None) };
+        let pin = self.add_pin(&mut snapshots, table, manifest, revision);
+        drop(snapshots);
+        self.report().and_then(|()| catalog.refresh())?;
+        Ok(catalog.past_files(table, &*catalog.manifests()?, time)?.map(
+            |(files, [revision, seen])| {
+                TableSnapshot::stored(
+                    SnapshotName::Past { table, revision, seen },
+                    files,
+                    Default::default(),
+                    pin,
+                )
+            },
+        ))
     }
 
     /// The manifests are taken under the lock, so that none is pinned that is older than a horizon

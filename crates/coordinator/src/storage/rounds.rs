@@ -360,6 +360,7 @@ impl Storage {
                     member.replica = inventory.replica.clone();
                 }
                 (member.missed_since, member.inventories_missed) = (None, 0);
+                member.room = Some(inventory.room);
             }
             let current =
                 |disk: &DiskId| asked.members[disk].run == disk_registry.members[disk].run;

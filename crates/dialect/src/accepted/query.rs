@@ -7,8 +7,8 @@ use datafusion::sql::sqlparser::ast::{
     OrderByOptions, PipeOperator, PivotValueSource, Query, Select, SelectFlavor, SelectItem,
     SetExpr, SetOperator, SetQuantifier, TableAlias, TableAliasColumnDef, TableFactor,
     TableFunctionArgs, TableSample, TableSampleKind, TableSampleMethod, TableSampleQuantity,
-    TableSampleSeed, TableSampleSeedModifier, TableSampleUnit, TableWithJoins, Values,
-    WildcardAdditionalOptions, With,
+    TableSampleSeed, TableSampleSeedModifier, TableSampleUnit, TableVersion, TableWithJoins,
+    Values, WildcardAdditionalOptions, With,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -223,7 +223,12 @@ pub fn table(table: &TableFactor) -> Result<()> {
         } => {
             refuse([
                 (!with_hints.is_empty() || !index_hints.is_empty(), "a hint on a table"),
-                (version.is_some(), "reading a table as of a version or a time"),
+                (
+                    version
+                        .as_ref()
+                        .is_some_and(|it| !matches!(it, TableVersion::ForSystemTimeAsOf(_))),
+                    "reading a table as of a version",
+                ),
                 (!partitions.is_empty(), "PARTITION after a table"),
                 (json_path.is_some(), "a path into a table"),
                 (args.is_some() && sampled.is_some(), "TABLESAMPLE of a function"),

@@ -20,11 +20,17 @@ const STEPS_A_TOKEN: usize = 4;
 pub struct Counted {
     steps_left: Cell<usize>,
     has_insert_alias: bool,
+    /// The parser reads `FOR SYSTEM_TIME` only if `at`, `before` and `changes` are no aliases, unless after `AS`.
+    has_system_time: bool,
 }
 
 impl Counted {
     pub fn new(tokens: usize) -> Self {
-        Self { steps_left: Cell::new(FREE_STEPS + STEPS_A_TOKEN * tokens), has_insert_alias: false }
+        Self {
+            steps_left: Cell::new(FREE_STEPS + STEPS_A_TOKEN * tokens),
+            has_insert_alias: false,
+            has_system_time: false,
+        }
     }
 
     /// The parser reads `INSERT INTO t AS alias` only if it may take any other word there for an alias too,
@@ -39,6 +45,9 @@ impl Counted {
         });
         Self {
             has_insert_alias: after_name.is_some_and(|it| is(it, Keyword::AS)),
+            has_system_time: tokens
+                .windows(2)
+                .any(|it| is(&it[0], Keyword::FOR) && is(&it[1], Keyword::SYSTEM_TIME)),
             ..Self::new(tokens.len())
         }
     }
@@ -64,6 +73,10 @@ impl Dialect for Counted {
     /// `ON` ends the select list in `INSERT … SELECT 1 ON CONFLICT`.
     fn is_column_alias(&self, word: &Keyword, _: &mut Parser) -> bool {
         *word != Keyword::ON && !RESERVED_FOR_COLUMN_ALIAS.contains(word)
+    }
+
+    fn supports_table_versioning(&self) -> bool {
+        self.has_system_time
     }
 
     fn supports_insert_table_alias(&self) -> bool {

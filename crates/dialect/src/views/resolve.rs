@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
 
+use super::past::{no_past_of, time_of};
 use super::{STAND_INS, StoredView, is_among, parse_view, relations_in, table_name};
 use crate::barrier::conceal;
 use crate::error::position;
@@ -28,6 +29,8 @@ use crate::{SCHEMA, limits};
 pub trait Relations {
     /// Fails unless the user, or the owner of the view `within`, may read it.
     fn resolve(&self, schema: Option<&str>, name: &str, within: Option<&str>) -> Result<Meaning>;
+    /// The same for a table as of a time, in microseconds. Only the query itself can name one.
+    fn resolve_past(&self, schema: Option<&str>, name: &str, time: i64) -> Result<Meaning>;
     /// Whether nothing about it need be hidden from the user. False in doubt.
     fn is_open(&self, schema: Option<&str>, name: &str, within: &str) -> bool;
 }
@@ -216,13 +219,18 @@ impl<'a> Resolver<'a> {
         Ok(stand_in)
     }
 
-    fn look_up(&self, written: &ObjectName) -> Result<(Option<String>, String, Meaning)> {
+    fn look_up(
+        &self,
+        written: &ObjectName,
+        time: Option<i64>,
+    ) -> Result<(Option<String>, String, Meaning)> {
         let within = self.enclosing.last().map(|(view, _)| &**view);
         let found = match table_name(written) {
-            Some((schema, name)) if schema.as_deref() != Some(STAND_INS) => self
-                .relations
-                .resolve(schema.as_deref(), &name, within)
-                .map(|it| (schema, name, it)),
+            Some((schema, name)) if schema.as_deref() != Some(STAND_INS) => match time {
+                Some(time) => self.relations.resolve_past(schema.as_deref(), &name, time),
+                None => self.relations.resolve(schema.as_deref(), &name, within),
+            }
+            .map(|it| (schema, name, it)),
             _ => Err(Error::new(
                 SqlState::UNDEFINED_TABLE,
                 format!("relation \"{written}\" does not exist"),
@@ -233,14 +241,22 @@ impl<'a> Resolver<'a> {
     }
 
     fn replace(&mut self, table: &mut TableFactor) -> Result<()> {
-        let TableFactor::Table { name, alias, args: None, sample, .. } = table else {
+        let TableFactor::Table { name, alias, args: None, sample, version, .. } = table else {
             return Ok(());
         };
         self.draws += usize::from(sample.is_some());
+        let time = version
+            .take()
+            .map(|it| {
+                time_of(&it)
+                    .filter(|_| self.enclosing.is_empty())
+                    .ok_or_else(|| no_past_of("in a view"))
+            })
+            .transpose()?;
         if is_among(name, &self.with_queries) {
-            return Ok(());
+            return time.map_or(Ok(()), |_| Err(no_past_of("of a WITH query")));
         }
-        let (written_schema, own, meaning) = self.look_up(name)?;
+        let (written_schema, own, meaning) = self.look_up(name, time)?;
         let quoted = |name: &str| Ident::with_quote('"', name);
         let as_written = |at: Option<&str>| TableAlias {
             explicit: true,

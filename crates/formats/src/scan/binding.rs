@@ -1,7 +1,7 @@
 //! Finds a table's columns in one of its files.
 //!
 //! A column is found by its field id, if both the table and the file have ids, and else by its name.
-//! One that is not found has the constant that the file's listing gives it, or is NULL. A partition
+//! One that is not found has the constant that the file's listing gives it, or its initial value, or is NULL. A partition
 //! column has that constant even if it is found, unless it is found by its id, and a file in
 //! a folder [must agree](super::partition).
 
@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, Fields, SchemaRef};
-use datafusion::common::{Result, ScalarValue};
+use arrow::ipc::reader::StreamReader;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use pivotwell_protocol::{Error, File, SqlState};
@@ -33,6 +35,15 @@ pub const PARTITION: &str = "pivotwell:partition";
 
 /// In the metadata of a column whose type was not taken from the files, which are cast to it.
 pub const DECLARED: &str = "pivotwell:declared";
+
+/// In the metadata of a column that was added to a stored table: its value in the files that lack it. That
+/// is an Arrow IPC stream, in Base64.
+const INITIAL_VALUE: &str = "pivotwell:initial_value";
+
+/// The entry for a column's metadata, given an Arrow IPC `stream` of one value.
+pub fn initial_value_note(stream: &[u8]) -> (String, String) {
+    (INITIAL_VALUE.into(), BASE64_STANDARD.encode(stream))
+}
 
 /// Gives values another type, as SQL does.
 pub type Cast = fn(&ArrayRef, &DataType) -> Result<ArrayRef>;
@@ -96,7 +107,10 @@ impl Binding {
             let is_in_file = root.is_some() || index.is_some();
             let text = given.filter(|_| is_partition || !is_in_file).and_then(|it| it.1.as_deref());
             let partition = Partition::of(text, footer, root.filter(|_| is_partition));
-            let constant = partition.value(column.data_type(), stored.cast);
+            let constant = match column.metadata().get(INITIAL_VALUE).filter(|_| !is_in_file) {
+                Some(note) => initial_value(note, column.data_type(), stored.cast),
+                None => partition.value(column.data_type(), stored.cast),
+            };
             let constant = constant.map_err(|cause| unfit(&cause.strip_backtrace()))?;
             if Rules::of(column).is_inferred_from_folders
                 && !is_in_file
@@ -115,6 +129,18 @@ impl Binding {
         let rules = stored.columns.fields().iter().map(|column| Rules::of(column)).collect();
         Ok(Self { roots, constants, unproven, indexes, calendars, rules, stored: stored.clone() })
     }
+}
+
+/// The column may have been widened since it was added.
+fn initial_value(note: &str, to: &DataType, cast: Cast) -> Result<ScalarValue> {
+    let stream =
+        BASE64_STANDARD.decode(note).map_err(|cause| internal_datafusion_err!("{cause}"))?;
+    let batch = StreamReader::try_new(&stream[..], None)?.next();
+    let value = batch
+        .ok_or_else(|| internal_datafusion_err!("a column has no initial value"))??
+        .column(0)
+        .clone();
+    ScalarValue::try_from_array(&if value.data_type() == to { value } else { cast(&value, to)? }, 0)
 }
 
 /// The coordinator does this for the files whose footers it has seen.

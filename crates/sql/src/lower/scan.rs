@@ -272,7 +272,7 @@ fn columns_of(values: &Values) -> Result<Vec<arrow::array::ArrayRef>> {
 }
 
 /// Computes an optimized plan of `VALUES`, or of one row, and projections. It fails for any other.
-pub(crate) fn constant_rows(plan: &LogicalPlan) -> Result<RecordBatch> {
+pub fn constant_rows(plan: &LogicalPlan) -> Result<RecordBatch> {
     let (columns, rows) = match plan {
         LogicalPlan::Values(values) => (columns_of(values)?, values.values.len()),
         LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: true, .. }) => (Vec::new(), 1),

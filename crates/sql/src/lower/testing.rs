@@ -78,10 +78,7 @@ fn analyzed(name: &str, rows: &RecordBatch, sampled: bool) -> PinnedTable {
     let (name, schema) = (name.to_owned(), rows.schema());
     let (location, format) = Default::default();
     let definition = TableDefinition { name, location, schema, declared: false, format };
-    PinnedTable::new(
-        Arc::new(Table { id: 0, definition, statistics, analyzed_at: None }),
-        Default::default(),
-    )
+    PinnedTable::new(Arc::new(Table::new(0, definition, statistics)), Default::default())
 }
 
 /// The query on one line. Panics if it reads a column out of reach, or if a type is not as declared.

@@ -138,6 +138,8 @@ pub fn tables(rows: &[(Arc<Table>, Option<FileCounts>)]) -> Result<RecordBatch> 
         .count("file_bytes", |(_, counts)| counts.and_then(|it| Some(it.bytes?.0)))
         .text("schema_name", |(it, _)| Some(it.definition.full_name().schema))
         .count("unsorted_rows", |(_, counts)| counts.and_then(|it| Some(it.unsorted_rows?.0)))
+        .time("retained_since", |(_, counts)| counts.and_then(|it| it.retained_since))
+        .count("retained_bytes", |(_, counts)| counts.and_then(|it| Some(it.retained_bytes?.0)))
         .finish()
 }
 

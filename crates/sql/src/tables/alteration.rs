@@ -1,19 +1,23 @@
-//! `ALTER TABLE` for columns and keys. It yields the table's new definition, and a query that writes
-//! all of its rows again. So the new constraints are checked as in any other write.
+//! `ALTER TABLE` for columns and keys. It yields the table's new definition.
+//!
+//! Files know their columns by ids, so adding, dropping, renaming and widening one leaves them as they are.
+//! For anything else it also yields a query that writes all rows again, which checks the new constraints as
+//! any other write does.
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, AlterColumnOperation, AlterTableOperation, ColumnDef, Ident, TableConstraint,
 };
 use itertools::Itertools;
 use pivotwell_catalog::{
-    Clustering, ColumnRule, Constraints, Conversions, Directory, DirectoryChange, Fields, Layout,
-    QualifiedName, RelationEntry, Rounding, TableDefinition,
+    Alterations, Altered, Clustering, ColumnRule, Constraints, Conversions, Directory,
+    DirectoryChange, Fields, Layout, QualifiedName, RelationEntry, Rounding, TableDefinition,
 };
-use pivotwell_dialect::{folded, quote_identifier};
+use pivotwell_dialect::{BaseType, SqlType, folded, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::constraints::Keys;
@@ -22,7 +26,10 @@ use super::creation::query;
 pub struct Alteration {
     pub name: QualifiedName,
     has_views: bool,
-    copies: usize,
+    /// As it was.
+    layout: Layout,
+    /// Its files cannot stay as they are, or their rows must be checked.
+    pub rewrites: bool,
     /// The time zone and the instant in which the defaults were written.
     origin: Option<String>,
     columns: Vec<AlteredColumn>,
@@ -39,7 +46,12 @@ struct AlteredColumn {
     rounding: Rounding,
     /// In SQL, over the table's old columns.
     value: String,
-    is_added: bool,
+    /// Its position before. `None` if it is added.
+    source: Option<usize>,
+    /// It has other values than before.
+    is_computed: bool,
+    /// What an added column is in the present rows, as one value.
+    initial: Option<RecordBatch>,
 }
 
 struct AlteredKey {
@@ -68,8 +80,10 @@ impl Alteration {
                 (key.name, key.has_index) = (Some(named.name.clone()), true);
             }
         }
-        let (name, copies, origin) =
-            (table.full_name(), layout.copies, layout.constraints.conversions.zone.clone());
+        let (name, origin) = (table.full_name(), layout.constraints.conversions.zone.clone());
+        // A scan is told such names one a line.
+        let rewrites =
+            layout.fields.names_without_ids().flatten().any(|it| it.contains(['\n', '\r']));
         let has_views = !directory.dependents(&[entry.id]).is_empty();
         let cluster_by = layout
             .clustering
@@ -77,7 +91,18 @@ impl Alteration {
             .iter()
             .map(|&at| table.schema.field(at).name().clone())
             .collect();
-        Self { name, has_views, copies, origin, columns, keys, cluster_by, changes: Vec::new() }
+        Self {
+            name,
+            has_views,
+            layout: layout.clone(),
+            rewrites,
+            origin,
+            columns,
+            keys,
+            cluster_by,
+
+            changes: Vec::new(),
+        }
     }
 
     pub fn has_column(&self, name: &Ident) -> bool {
@@ -89,16 +114,49 @@ impl Alteration {
         CreateTableBuilder::new(Ident::new("added").into()).columns(vec![column.clone()]).build()
     }
 
-    /// Adds the column of [such a table](Self::table_of). The present rows get its default.
-    pub fn add_column(&mut self, table: &TableDefinition, layout: &Layout) -> Result<()> {
+    /// Adds the column of [such a table](Self::table_of). The present rows get its default: this `value`, if
+    /// it is the same for all and they may have it.
+    pub fn add_column(
+        &mut self,
+        table: &TableDefinition,
+        layout: &Layout,
+        value: Option<RecordBatch>,
+    ) -> Result<()> {
+        self.rewrites |= value.is_none();
         let (columns, keys) =
             take_apart(table, layout, |_, rule| rule.default.clone().unwrap_or("NULL".into()));
         for column in columns {
             self.check_free(column.field.name())?;
             self.take_origin(&column, &layout.constraints.conversions.zone)?;
-            self.columns.push(AlteredColumn { is_added: true, ..column });
+            self.columns.push(AlteredColumn {
+                source: None,
+                is_computed: true,
+                initial: value.clone(),
+                ..column
+            });
         }
         keys.into_iter().try_for_each(|key| self.add_key(key))
+    }
+
+    /// Gives a column the type that it has in [such a table](Self::table_of).
+    pub fn change_type(
+        &mut self,
+        name: &Ident,
+        table: &TableDefinition,
+        layout: &Layout,
+    ) -> Result<()> {
+        let (at, (mut typed, _)) =
+            (self.position(name)?, take_apart(table, layout, |_, _| String::new()));
+        let (old, new) = (
+            &mut self.columns[at],
+            typed.pop().ok_or_else(|| Error::internal("a type has no column"))?,
+        );
+        if !new.holds_as_they_are(old) {
+            (self.rewrites, old.is_computed) = (true, true);
+        }
+        (old.field, old.length, old.rounding) =
+            (new.field.with_name(old.field.name()), new.length, new.rounding);
+        Ok(())
     }
 
     /// A table has one time zone and one instant for the texts in all its defaults.
@@ -128,7 +186,7 @@ impl Alteration {
         Ok(())
     }
 
-    /// Any operation but `ADD COLUMN`, whose type has to be planned.
+    /// Any operation but those with a type, which has to be planned.
     pub fn apply(&mut self, operation: &AlterTableOperation) -> Result<()> {
         use AlterTableOperation::*;
         match operation {
@@ -152,7 +210,9 @@ impl Alteration {
                 let (at, name) = (self.position(column_name)?, folded(column_name));
                 let rule = &mut self.columns[at].rule;
                 match op {
-                    AlterColumnOperation::SetNotNull => rule.required = true,
+                    AlterColumnOperation::SetNotNull => {
+                        self.rewrites |= !std::mem::replace(&mut rule.required, true)
+                    }
                     AlterColumnOperation::DropNotNull
                         if self
                             .keys
@@ -236,6 +296,7 @@ impl Alteration {
             )));
         }
         self.keys.push(key);
+        self.rewrites = true;
         Ok(())
     }
 
@@ -274,24 +335,29 @@ impl Alteration {
 
     /// The query for the table's rows, with its new columns.
     pub fn rows(&self) -> Result<Box<ast::Query>> {
-        if self.columns.is_empty() {
-            return Err(Error::unsupported("a table without columns"));
-        }
         let values = self.columns.iter().map(|it| &it.value).join(", ");
         query(&format!("SELECT {values} FROM {}", self.name.to_sql()))
     }
 
     /// Their positions. The others keep their values.
     pub fn added_columns(&self) -> Vec<usize> {
-        self.columns.iter().positions(|it| it.is_added).collect()
+        self.columns.iter().positions(|it| it.is_computed).collect()
     }
 
-    pub fn finish(self) -> (TableDefinition, Layout, Vec<DirectoryChange>) {
+    pub fn finish(self) -> Result<(Altered, Layout)> {
+        if self.columns.is_empty() {
+            return Err(Error::unsupported("a table without columns"));
+        }
+        let sources = self.columns.iter().map(|it| it.source).collect_vec();
+        let ids = self.layout.fields.altered(sources.iter().copied());
         let position = |name: &String| self.columns.iter().position(|it| it.field.name() == name);
         let keys =
             self.keys.iter().map(|key| key.columns.iter().filter_map(position).collect()).collect();
-        let clustering =
-            Clustering { columns: self.cluster_by.iter().filter_map(position).collect(), level: 1 };
+        let clustered = self.cluster_by.iter().filter_map(position).collect_vec();
+        let (clustering, alterations) = match self.rewrites {
+            true => (Clustering { columns: clustered, level: 1 }, Alterations::default()),
+            false => (self.clustering(clustered)?, self.alterations(&ids)?),
+        };
         let primary = self.keys.iter().position(|it| it.is_primary).map(|at| at as u32);
         let key_names = self.keys.into_iter().map(|it| it.name.filter(|_| !it.has_index)).collect();
         let (fields, rules, lengths, roundings): (Vec<_>, Vec<_>, _, _) = self
@@ -301,17 +367,65 @@ impl Alteration {
             .multiunzip();
         let conversions = Box::new(Conversions { roundings, zone: self.origin });
         let layout = Layout {
-            copies: self.copies,
-            fields: Fields::numbered(fields.len()),
+            copies: self.layout.copies,
+            fields: ids,
             rules,
             clustering,
+            alterations,
             constraints: Constraints { keys, lengths, conversions, primary, key_names },
         };
-        (
-            TableDefinition::stored(self.name.to_string(), Arc::new(Schema::new(fields))),
-            layout,
-            self.changes,
-        )
+        let definition =
+            TableDefinition::stored(self.name.to_string(), Arc::new(Schema::new(fields)));
+        Ok((Altered { definition, sources, changes: self.changes }, layout))
+    }
+
+    /// Sorted files stay in the order of these `columns`, unless one of the former ones has gone.
+    fn clustering(&self, columns: Vec<usize>) -> Result<Clustering> {
+        let mut layout = self.layout.clone();
+        if columns.len() < layout.clustering.columns.len() {
+            layout.cluster_by(&columns)?;
+        }
+        Ok(Clustering { columns, ..layout.clustering })
+    }
+
+    fn alterations(&self, ids: &Fields) -> Result<Alterations> {
+        let mut alterations = self.layout.alterations.clone();
+        if self.layout.fields.ids().any(|old| !ids.ids().contains(&old)) {
+            alterations.last_drop = alterations.version + 1;
+        }
+        alterations.initial_values.retain(|old, _| ids.ids().contains(old));
+        for (column, id) in self.columns.iter().zip(ids.ids()) {
+            if let Some(value) =
+                column.initial.as_ref().filter(|it| it.column(0).logical_null_count() == 0)
+            {
+                alterations.set_initial_value(id, value)?;
+            }
+        }
+        Ok(alterations)
+    }
+}
+
+impl AlteredColumn {
+    /// Whether each value of the `old` column is one of this too, and the bounds of its files still hold.
+    fn holds_as_they_are(&self, old: &Self) -> bool {
+        use DataType::*;
+        let is_text =
+            |it: &Self| matches!(SqlType::of(&it.field).base, BaseType::Text | BaseType::Varchar);
+        let is_as_long = self.length.is_none_or(|new| old.length.is_some_and(|old| old <= new));
+        self.rounding == old.rounding
+            && is_as_long
+            && match (old.field.data_type(), self.field.data_type()) {
+                (Int16, Int32 | Int64) | (Int32, Int64) | (Float32, Float64) => true,
+                (Decimal128(fewer, scale), Decimal128(more, same)) => {
+                    fewer <= more && scale == same
+                }
+                (from, to) if from == to && to.is_string() && is_text(old) && is_text(self) => true,
+                (from, to) => {
+                    from == to
+                        && old.field.metadata() == self.field.metadata()
+                        && old.length == self.length
+                }
+            }
     }
 }
 
@@ -335,7 +449,9 @@ fn take_apart(
                 length: lengths.get(at).copied().flatten(),
                 rounding: conversions.roundings.get(at).copied().unwrap_or_default(),
                 value: value(field.name(), rule),
-                is_added: false,
+                source: Some(at),
+                is_computed: false,
+                initial: None,
             }
         });
     let keys = keys.iter().zip(0..).map(|(key, at)| {
@@ -352,7 +468,7 @@ fn invalid(message: String) -> Error {
 
 pub(super) fn unsupported(operation: &AlterTableOperation) -> Error {
     Error::unsupported(format!("ALTER TABLE … {operation}")).with_hint(
-        "ALTER TABLE can add, drop and rename columns, and add and drop keys and NOT NULL. In a statement \
-         of its own it can RENAME TO, SET SCHEMA, change the OWNER, or SET (row_count = …).",
+        "ALTER TABLE can add, drop and rename columns, change their types, and add and drop keys and NOT NULL. In a statement \
+         of its own it can RENAME TO, SET SCHEMA, change the OWNER, or SET (retention = …).",
     )
 }

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{LogicalPlanBuilder, ident};
 use pivotwell_catalog::{Table, TableDefinition};
 use pivotwell_dialect::to_error;
 use pivotwell_protocol::{Bytes, FileId, Result};
-use pivotwell_snapshot::{FileTree, TableSnapshot};
+use pivotwell_snapshot::FileTree;
 
 use super::{PinnedTable, Tables};
 use crate::lower::{Lowered, lower};
@@ -40,8 +40,8 @@ impl Tables {
         let keys = columns
             .iter()
             .map(|&at| ident(table.definition.schema.field(at).name()).sort(true, false));
-        let plan =
-            scan_with_positions(table.clone(), files).and_then(|rows| rows.sort(keys)?.build());
+        let plan = scan_with_positions(self.with_layout(table.clone(), files)?)
+            .and_then(|rows| rows.sort(keys)?.build());
         lower(&plan.map_err(to_error)?, &self.0.base).await
     }
 
@@ -66,7 +66,7 @@ impl Tables {
                 vec![Column::new(Some("files"), FORMER_POSITION)],
                 vec![Column::new(Some("wanted"), FORMER_POSITION)],
             );
-            scan_with_positions(only_positions.into(), files)?
+            scan_with_positions(PinnedTable::new(only_positions.into(), files))?
                 .join(scan_batch("wanted", wanted)?.build()?, JoinType::LeftSemi, keys, None)?
                 .project([ident(POSITION)])?
                 .build()
@@ -75,8 +75,8 @@ impl Tables {
     }
 }
 
-fn scan_with_positions(table: Arc<Table>, files: TableSnapshot) -> PlanResult<LogicalPlanBuilder> {
-    let source = PinnedTable::new(table, files).with_positions(POSITION)?;
+fn scan_with_positions(table: PinnedTable) -> PlanResult<LogicalPlanBuilder> {
+    let source = table.with_positions(POSITION)?;
     LogicalPlanBuilder::scan("files", provider_as_source(Arc::new(source)), None)
 }
 

@@ -33,9 +33,9 @@ impl Tables {
         .await
     }
 
-    /// `ALTER TABLE … SET (row_count = …, size_bytes = …, auto_analyze = …)`.
+    /// `ALTER TABLE … SET (row_count = …, size_bytes = …, auto_analyze = …, retention = …)`.
     pub async fn alter(&self, statement: &AlterTable, actor: &Actor) -> Result<()> {
-        let (mut rows, mut bytes, mut heals) = (None, None, None);
+        let (mut rows, mut bytes, mut heals, mut retention) = (None, None, None, None);
         for operation in &statement.operations {
             let AlterTableOperation::SetOptionsParens { options } = operation else {
                 return Err(super::alteration::unsupported(operation));
@@ -48,6 +48,12 @@ impl Tables {
                         "auto_analyze" => {
                             let value = value.to_string();
                             heals = Some(switch("auto_analyze", value.trim_matches('\''))?)
+                        }
+                        "retention" => {
+                            let value = value.to_string();
+                            let own = Some(value.trim_matches('\''))
+                                .filter(|it| !it.eq_ignore_ascii_case("default"));
+                            retention = Some(own.map(super::read_retention).transpose()?)
                         }
                         _ => return Err(unknown_option(key)),
                     },
@@ -72,6 +78,12 @@ impl Tables {
                 let name = &table.definition.name;
                 let has_gone = || shared.catalog.table(name).is_none_or(|now| now.id != table.id);
                 revised.map_err(|error| if has_gone() { conflict(name) } else { error })?;
+            }
+            if let Some(retention) = retention {
+                if !table.definition.is_stored() {
+                    return Err(Error::unsupported("a retention for an external table"));
+                }
+                shared.catalog.set_retention(&table, retention)?;
             }
             heals.map_or(Ok(()), |wanted| shared.catalog.set_auto_analyze(&table, wanted))
         })
@@ -133,11 +145,14 @@ impl Tables {
         Ok(())
     }
 
-    /// Whether it has been dropped or replaced.
+    /// Whether it has been dropped, replaced or altered.
     async fn has_gone(&self, table: Arc<Table>) -> Result<bool> {
         self.off_the_runtime(move |it| {
             it.catalog.refresh()?;
-            Ok(it.catalog.table(&table.definition.name).is_none_or(|now| now.id != table.id))
+            Ok(it
+                .catalog
+                .table(&table.definition.name)
+                .is_none_or(|now| now.version() != table.version()))
         })
         .await
     }
@@ -203,5 +218,5 @@ pub(super) fn count(option: &str, value: &Expr) -> Result<u64> {
 
 fn unknown_option(option: &dyn std::fmt::Display) -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized parameter \"{option}\""))
-        .with_hint("A table has row_count, size_bytes and auto_analyze.")
+        .with_hint("A table has retention, row_count, size_bytes and auto_analyze.")
 }

@@ -47,10 +47,10 @@ pub struct Insertion {
 impl Tables {
     /// A table that can be written to. It may wait for the catalog.
     pub fn stored_table(&self, name: &str) -> Result<(Arc<Table>, Layout)> {
-        let table = self.0.catalog.existing_table(name)?;
+        let found = self.0.catalog.table_with_layout(name)?;
+        let (table, layout) = found.ok_or_else(|| pivotwell_catalog::undefined_table(name))?;
         table.definition.check_readable()?;
-        let layout = self.0.catalog.layout(&table)?.ok_or_else(|| not_stored(name))?;
-        Ok((table, layout))
+        Ok((table, layout.ok_or_else(|| not_stored(name))?))
     }
 }
 
@@ -163,8 +163,7 @@ impl Insertion {
     /// Into all columns of a table that is being created.
     pub fn into_new(definition: TableDefinition, layout: Layout) -> Self {
         let positions = (0..definition.schema.fields().len()).collect();
-        let table =
-            Table { id: UNSAVED, definition, statistics: Default::default(), analyzed_at: None };
+        let table = Table::new(UNSAVED, definition, Default::default());
         Self {
             table: Arc::new(table),
             layout,

@@ -71,7 +71,7 @@ pub(super) fn pin_uploaded(mut definition: TableDefinition, files: &[File]) -> R
     let widths = std::iter::repeat(Bytes(size.0 / definition.schema.fields().len().max(1) as u64));
     let statistics = from_footers(&definition.schema, files.iter().map(rows).sum(), widths);
     let listed: Vec<_> = files.iter().map(|it| csv::listed(rows(it), it.clone())).collect();
-    let table = Arc::new(Table { id: NAMELESS, definition, statistics, analyzed_at: None });
+    let table = Arc::new(Table::new(NAMELESS, definition, statistics));
     Ok(PinnedTable::new(table, TableSnapshot::of_listing(&listed)))
 }
 
@@ -82,7 +82,7 @@ impl Tables {
         definition.location = lister.places.locate(&definition.location)?.to_string();
         let statistics =
             create::define(&mut definition, create::Stated::default(), &lister).await?;
-        let files = Arc::new(Table { id: NAMELESS, definition, statistics, analyzed_at: None });
+        let files = Arc::new(Table::new(NAMELESS, definition, statistics));
         Ok(PinnedTable::in_folder(files, lister))
     }
 }

@@ -10,7 +10,7 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
-use pivotwell_catalog::{Statistics, Table};
+use pivotwell_catalog::{Layout, Statistics, Table};
 use pivotwell_dialect::barrier::Auditor;
 use pivotwell_formats::scan::{PARTITION, Rules};
 use pivotwell_planner::query::TableSnapshot;
@@ -21,6 +21,7 @@ use super::refusals::Refusals;
 use super::remote::RemoteFiles;
 use super::schema::DECLARED;
 use super::snapshot::Snapshot;
+use super::stored::columns_by_id;
 use pivotwell_executor::program;
 
 pub(super) const AUDITOR: Auditor = Auditor(|scan, filters| {
@@ -44,6 +45,8 @@ pub struct PinnedTable {
     audit_filters: Option<Vec<Expr>>,
     /// The name of the column of positions, if it has one.
     positions: Option<&'static str>,
+    /// Of a stored table. Without it, the files must have its columns under their present names.
+    layout: Option<Arc<Layout>>,
 }
 
 #[derive(Debug)]
@@ -59,6 +62,16 @@ impl PinnedTable {
         Self::of(table, Files::Known(Selection::stored(files)))
     }
 
+    /// The `layout` is of the same version as `table`, and none of the `files` is of a later one.
+    pub(super) fn stored(table: Arc<Table>, files: TableSnapshot, layout: Layout) -> Self {
+        let files = files.with_fields(layout.fields.by_zone_key(&table.definition.schema));
+        Self { layout: Some(Arc::new(layout)), ..Self::new(table, files) }
+    }
+
+    pub(super) fn layout(&self) -> Option<&Layout> {
+        self.layout.as_deref()
+    }
+
     pub(super) fn in_folder(table: Arc<Table>, lister: Lister) -> Self {
         Self::of(table, Files::InFolder(lister))
     }
@@ -72,7 +85,7 @@ impl PinnedTable {
     }
 
     fn of(table: Arc<Table>, files: Files) -> Self {
-        Self { table, files: Arc::new(files), audit_filters: None, positions: None }
+        Self { table, files: Arc::new(files), audit_filters: None, positions: None, layout: None }
     }
 
     /// The same stored table, with one more column under this `name`: each row's position in the query's snapshot.
@@ -130,7 +143,7 @@ impl PinnedTable {
         snapshot.columns_with_ids().map(Some)
     }
 
-    /// Whether each of its columns is the one of the same name in its files.
+    /// Whether the bounds of its files know each column by its name.
     pub fn binds_by_name(&self) -> bool {
         if let Files::Remote(files) = &*self.files {
             return files.binds_by_name;
@@ -180,6 +193,9 @@ impl PinnedTable {
         };
         let schema = match &*self.files {
             Files::InSnapshot(snapshot, _) => snapshot.columns_with_ids()?,
+            _ if let Some(layout) = self.layout().filter(|it| it.alterations.version > 0) => {
+                columns_by_id(&definition.schema, layout)
+            }
             _ if !definition.declared && partitions.is_empty() => Arc::clone(&definition.schema),
             _ => {
                 let fields = definition.schema.fields().iter().map(|field| {

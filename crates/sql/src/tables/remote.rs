@@ -36,7 +36,9 @@ use datafusion::sql::parser::Statement;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
-use pivotwell_catalog::{Directory, DirectoryUpdate, Layout, QueryFilter, Table, TableDefinition};
+use pivotwell_catalog::{
+    Directory, DirectoryUpdate, Layout, PastName, QueryFilter, Table, TableDefinition,
+};
 use pivotwell_dialect::{CATALOG, SCHEMA, TableKeys, to_error};
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::Query;
@@ -74,6 +76,8 @@ pub enum Question {
     /// The same, but for those that have been selected from.
     GrowUnlisted(Vec<String>),
     Stored(String),
+    /// By the text of a [`PastName`].
+    Past(String),
     Outlines(Vec<String>),
     /// By its [id](pivotwell_catalog::View::id).
     View(String),
@@ -134,6 +138,8 @@ pub struct SentQuery {
 #[derive(Serialize, Deserialize)]
 struct Pin {
     name: String,
+    /// That which the directory has for it today.
+    id: i64,
     /// `None` if the process has it already.
     table: Option<Arc<Table>>,
     number: usize,
@@ -217,6 +223,11 @@ impl RemoteTables {
         self.ask(Question::Stored(name.into()))
     }
 
+    /// Today's table and its version of then, each with its layout and without statistics.
+    pub fn past_table(&self, name: &PastName) -> Result<[(Table, Layout); 2]> {
+        self.ask(Question::Past(name.to_string()))
+    }
+
     /// How often a table has gained a column since the statement began.
     pub fn times_grown(&self) -> u64 {
         self.0.times_grown.load(Relaxed)
@@ -294,8 +305,8 @@ impl RemoteTables {
         };
         let (wanted, mut are_same) = (Wanted::by(statements), pins.len() == tables.len());
         for pin in pins {
+            are_same &= tables.contains(&(pin.name.clone(), pin.id));
             let (name, pinned) = (pin.name.clone(), self.pinned(pin, &wanted)?);
-            are_same &= tables.contains(&(name.clone(), pinned.table().id));
             public.register_table(name, pinned).map_err(to_error)?;
         }
         let mut state = self.state_with(public)?;

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
+use chrono::{DateTime, Utc};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{LogicalPlanBuilder, ident};
 use futures::future::BoxFuture;
 use itertools::izip;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
-use pivotwell_catalog::{Layout, Statistics, Table, TableDefinition, Written, row_conflict};
+use pivotwell_catalog::{
+    Layout, Statistics, Table, TableDefinition, Written, conflict, row_conflict,
+};
 use pivotwell_dialect::to_error;
+use pivotwell_formats::scan::{MAPPED_NAMES, initial_value_note};
 use pivotwell_planner::query::TableSnapshot;
 use pivotwell_protocol::{Bytes, Error, FieldId, FileId, Result, Rows, SqlState};
 use pivotwell_snapshot::{
@@ -25,6 +29,15 @@ use crate::statistics;
 pub trait StoredFiles: Send + Sync {
     /// The files of each table, all as of one moment. None is deleted while its snapshot is held.
     fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<TableSnapshot>>>;
+
+    /// The same for the table with the id `table` as of a `time`, when it had the rows of this `revision` or a
+    /// later one. `None` if that version is no longer retained.
+    fn pin_past(
+        &self,
+        table: i64,
+        revision: u64,
+        time: DateTime<Utc>,
+    ) -> BoxFuture<'_, Result<Option<TableSnapshot>>>;
 
     /// Fails if stored tables must not be touched.
     fn check(&self) -> BoxFuture<'_, Result<()>>;
@@ -46,6 +59,10 @@ pub struct FileCounts {
     pub bytes: Option<Bytes>,
     /// Of a table with `CLUSTER BY`.
     pub unsorted_rows: Option<Rows>,
+    /// Of a stored table: the earliest time as of which it can be read, and the size of one copy of the files
+    /// that only its earlier versions need.
+    pub retained_since: Option<DateTime<Utc>>,
+    pub retained_bytes: Option<Bytes>,
 }
 
 pub type LeftOut = HashSet<FileId>;
@@ -88,7 +105,19 @@ impl Tables {
                     all.clone().with_files(all.files().iter().filter(is_read).cloned().collect());
             }
         }
-        Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
+        tables.into_iter().zip(files).map(|(it, files)| self.with_layout(it, files)).collect()
+    }
+
+    /// For `files` that have been pinned. It fails with 40001 if the table has been altered since it was
+    /// looked up, and so may have files with other columns.
+    pub(super) fn with_layout(
+        &self,
+        table: Arc<Table>,
+        files: TableSnapshot,
+    ) -> Result<PinnedTable> {
+        let layout =
+            self.0.catalog.layout(&table)?.ok_or_else(|| conflict(&table.definition.name))?;
+        Ok(PinnedTable::stored(table, files, layout))
     }
 
     /// Of each table, the committed files and then the transaction's own.
@@ -98,21 +127,30 @@ impl Tables {
         }
         let own = tables.iter().map(|it| self.0.catalog.written_to(it).unwrap_or_default());
         let own: Vec<_> = own.collect();
-        let committed = tables.iter().zip(&own).filter(|(_, own)| own.layout.is_none());
+        let committed = tables
+            .iter()
+            .zip(&own)
+            .filter(|(_, own)| own.layout.is_none() && own.undropped.is_none());
         let committed = committed.map(|(table, _)| table.clone()).collect();
-        let mut committed = self.stored()?.pin(committed).await?.into_iter();
-        let files = tables.iter().zip(&own).map(|(table, own)| {
-            let before = match &own.layout {
-                Some(new) => {
+        let (mut committed, mut files) =
+            (self.stored()?.pin(committed).await?.into_iter(), Vec::new());
+        for (table, own) in tables.iter().zip(&own) {
+            let before = match (&own.layout, &own.undropped) {
+                (Some(new), _) => {
                     let fields = new.fields.by_zone_key(&table.definition.schema);
                     TableSnapshot::inline(Default::default(), fields)
                 }
-                None => committed.next().unwrap_or_default(),
+                (_, Some(dropped)) => {
+                    let pinning =
+                        self.stored()?.pin_past(table.id, dropped.revision - 1, dropped.last_seen);
+                    pinning.await?.ok_or_else(|| conflict(&table.definition.name))?
+                }
+                _ => committed.next().unwrap_or_default(),
             };
             let entries = self.own_entries(&before, own)?;
-            Ok(before.with_own(entries))
-        });
-        files.collect()
+            files.push(before.with_own(entries));
+        }
+        Ok(files)
     }
 
     /// The entries of the files that the transaction has added, or has deleted rows from.
@@ -164,7 +202,7 @@ impl Tables {
     /// A query for all rows of these files of a stored table. It fails if the table lacks one.
     pub async fn rows_of(&self, table: Arc<Table>, wanted: &[FileId]) -> Result<Lowered> {
         let files = self.only_files(&table, wanted).await?;
-        let source = provider_as_source(Arc::new(PinnedTable::new(table, files)));
+        let source = provider_as_source(Arc::new(self.with_layout(table, files)?));
         let plan = LogicalPlanBuilder::scan("files", source, None).and_then(|it| it.build());
         lower(&plan.map_err(to_error)?, &self.0.base).await
     }
@@ -199,7 +237,7 @@ impl Tables {
         let entries = izip!(&files, 0..).map(|(file, at)| file.uncommitted_entry(at)).collect();
         let snapshot = TableSnapshot::inline(entries, layout.fields.by_zone_key(schema));
         let statistics = grown(&Statistics::default(), schema, &files, Rows(0));
-        let table = Arc::new(Table { id: 0, definition, statistics, analyzed_at: None });
+        let table = Arc::new(Table::new(0, definition, statistics));
         let source = provider_as_source(Arc::new(PinnedTable::new(table, snapshot)));
         let plan = LogicalPlanBuilder::scan("files", source, None);
         let plan = plan.and_then(|scan| scan.sort([key.sort(true, false)])?.build());
@@ -232,6 +270,20 @@ pub fn file_schema(table: &Schema, layout: &Layout) -> SchemaRef {
     let fields = table.fields().iter().zip(&layout.rules).map(|(field, rule)| {
         let mut field = Field::clone(field).with_nullable(!rule.required);
         field.metadata_mut().extend(ids.next());
+        field
+    });
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// The columns of a table that has been altered, as a scan finds them in files that were written before.
+pub(super) fn columns_by_id(table: &Schema, layout: &Layout) -> SchemaRef {
+    let columns = izip!(table.fields(), layout.fields.ids(), layout.fields.names_without_ids());
+    let fields = columns.map(|(field, id, name_without_id)| {
+        let mut field = Field::clone(field);
+        let notes = field.metadata_mut();
+        notes.insert(PARQUET_FIELD_ID_META_KEY.into(), id.0.to_string());
+        notes.insert(MAPPED_NAMES.into(), name_without_id.unwrap_or_default().into());
+        notes.extend(layout.alterations.initial_values.get(&id).map(|it| initial_value_note(it)));
         field
     });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))

@@ -14,7 +14,7 @@ fn gist(catalog: &Catalog, table: &Table) -> impl PartialEq + std::fmt::Debug + 
     let (parts, manifests) = (parts(catalog), catalog.manifests().unwrap());
     let (manifest, index) = (&manifests.tables[&table.id], &manifests.files);
     let files = index.groups().flat_map(|it| it.1.files_from(0)).map(|id| index.get(id).cloned());
-    let spent = manifests.spent_files(manifest, u64::MAX).collect_vec();
+    let spent = manifests.spent_files(manifest, u64::MAX, None).collect_vec();
     let to_merge = manifest.small_files.to_merge();
     (parts, manifest.files.summary().clone(), files.collect_vec(), spent, to_merge)
 }

@@ -172,7 +172,7 @@ fn columns_that_could_not_be_read_back_are_refused_in_a_view_and_in_a_rewritten_
     let schema = Arc::new(Schema::new(vec![Field::new("x", deep, true)]));
     let view = View::new(String::new(), String::new(), schema.clone(), Reads::new());
     let refill = Change::Refill {
-        old: table.id,
+        old: table.version(),
         definition: TableDefinition::stored("t".into(), schema),
         layout: Layout::default(),
         reason: crate::Refill::Alter,

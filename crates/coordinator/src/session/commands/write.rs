@@ -1,11 +1,12 @@
 //! The statements that write a stored table's files: `CREATE TABLE`, `INSERT`, `UPDATE`, `DELETE`,
-//! `MERGE`, `COPY … FROM`, and an `ALTER TABLE` that writes its table again.
+//! `MERGE`, `COPY … FROM`, `RESTORE TABLE`, and `ALTER TABLE` for columns and keys.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::FutureExt;
 use pivotwell_catalog::{AsOf, Change, Table};
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Result, SqlState};
 
 use crate::session::context::Context;
 use crate::session::gathering::ComputedRows;
@@ -15,6 +16,12 @@ use crate::session::statement::Command;
 use crate::session::stored_limit::StoredLimit;
 use crate::session::writes::{Staged, Writing};
 use crate::session::{Parameter, Statement, replacing};
+use crate::storage::Retry;
+
+/// Of a write whose table is altered while it is planned.
+const MOST_PLANS: usize = 32;
+/// Of a write that finds a disk full of earlier versions of tables.
+const MOST_TRIES_FOR_ROOM: usize = 3;
 
 /// A write that has made its edits. Its transaction has yet to take the rest.
 pub struct Made {
@@ -32,6 +39,29 @@ pub async fn run(
     statement: &Statement,
     parameters: Vec<Parameter>,
     may_gather: bool,
+    mut record: Option<Record>,
+) -> Result<Made> {
+    for _ in 1..MOST_TRIES_FOR_ROOM {
+        let began = Instant::now();
+        match run_once(context, statement, &parameters, may_gather, record.take()).boxed().await {
+            Err(error) if error.state == SqlState::DISK_FULL => {
+                match context.engine.make_room(context.interrupt, began).await {
+                    Ok(true) => {}
+                    Err(stop) if stop.state == SqlState::QUERY_CANCELED => return Err(stop),
+                    Ok(false) | Err(_) => return Err(error),
+                }
+            }
+            outcome => return outcome,
+        }
+    }
+    run_once(context, statement, &parameters, may_gather, None).boxed().await
+}
+
+async fn run_once(
+    context: &Context<'_>,
+    statement: &Statement,
+    parameters: &[Parameter],
+    may_gather: bool,
     record: Option<Record>,
 ) -> Result<Made> {
     if let Some(deed) = statement.command.administrators_deed() {
@@ -43,19 +73,21 @@ pub async fn run(
         None => context.writer(statement).await?,
     };
     let catalog = context.tables.catalog().clone();
-    let (mut as_of, mut notice, mut limit, planning) = (
-        AsOf::default(),
-        None,
-        None,
-        context.request(statement, parameters).plan_write(may_gather).boxed(),
-    );
+    let (mut as_of, mut notice, mut limit) = (AsOf::default(), None, None);
+    let plan = || context.request(statement, parameters.to_vec()).plan_write(may_gather).boxed();
     let planned = writer.plan(async {
         let latest = async move {
             catalog.refresh()?;
             Ok(AsOf { revision: catalog.revision(), directory: catalog.directory()? })
         };
         as_of = writer.engine.threads.run(latest).await?;
-        let planned = planning.await?;
+        let mut planned = plan().await;
+        for _ in 1..MOST_PLANS {
+            if Retry::after(&planned) == Some(Retry::Conflict) {
+                planned = plan().await;
+            }
+        }
+        let planned = planned?;
         if let Some(Writing { change: change @ Change::Create { replace: true, .. }, .. }) =
             &planned
         {
@@ -94,6 +126,7 @@ pub async fn run(
     let tag = match (&statement.command, verb) {
         (Command::Load(_), _) => format!("COPY {rows}"),
         (Command::AlterColumns, _) => "ALTER TABLE".into(),
+        (Command::Restore(_), _) => "RESTORE TABLE".into(),
         (_, Some(verb)) => format!("{verb} {rows}"),
         (_, None) => "CREATE TABLE".into(),
     };

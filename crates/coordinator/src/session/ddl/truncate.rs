@@ -32,7 +32,8 @@ pub fn run(tables: &[WrittenName], context: &Context) -> Result<Notice> {
         directory.authorize(&context.who, relation, reason.need())?;
         let (table, layout) = context.stored_table(relation)?;
         let (definition, schema) = (table.definition.clone(), table.definition.schema.clone());
-        let change = Change::Refill { old: table.id, definition, layout, reason, changes: vec![] };
+        let change =
+            Change::Refill { old: table.version(), definition, layout, reason, changes: vec![] };
         catalog.write(
             change,
             Vec::new(),

@@ -24,8 +24,8 @@ const MOST_GROUP_BYTES: usize = 16 << 20;
 pub struct Gathering {
     /// Each statement that writes and commits by itself holds a clone.
     writers: Arc<()>,
-    /// By table. A table has an entry while a task serves it. Each member is a session's, which bounds it.
-    pub(super) queues: Mutex<HashMap<i64, Vec<Member>>>,
+    /// By the version of the table. A table has an entry while a task serves it. Each member is a session's, which bounds it.
+    pub(super) queues: Mutex<HashMap<(i64, u32), Vec<Member>>>,
 }
 
 /// The rows of an insert that has written no file.
@@ -51,7 +51,7 @@ impl Gathering {
     }
 
     /// With none left, the table's task must end.
-    pub(super) fn next_group(&self, table: i64) -> Option<Vec<Member>> {
+    pub(super) fn next_group(&self, table: (i64, u32)) -> Option<Vec<Member>> {
         let (mut queues, mut bytes) = (self.queues.lock(), 0);
         let mut group = queues.remove(&table).filter(|waiting| !waiting.is_empty())?;
         let fitting = group.iter().take_while(|member| {

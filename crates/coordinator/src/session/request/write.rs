@@ -8,18 +8,18 @@ use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
-use pivotwell_catalog::{Need, QualifiedName, conflict};
+use pivotwell_catalog::{QualifiedName, conflict};
 use pivotwell_dialect::{
     TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
-use pivotwell_sql::tables::{Alteration, Creation, Insertion, Modification, Source, written_name};
+use pivotwell_sql::tables::{Creation, Insertion, Modification, Source, written_name};
 
 use super::{Planned, Request};
 use crate::session::gathering::MOST_INSERT_BYTES;
 use crate::session::jobs::{NewTable, SentWrite};
-use crate::session::parameters::{self, Destination, Parameter, Part};
+use crate::session::parameters::{self, Destination, Parameter, Part, Purpose};
 use crate::session::statement::copy_files::{Load, LoadSource};
 use crate::session::statement::{Command, as_statement};
 
@@ -32,6 +32,7 @@ enum Kind {
 impl Request {
     /// The types of its parameters, and the columns of its `RETURNING`.
     pub async fn describe_write(mut self) -> Result<(Vec<Parameter>, Option<SchemaRef>)> {
+        self.purpose = Purpose::Describing;
         let query = match self.kind()? {
             Kind::Modify(modification) => return self.describe_modification(&modification).await,
             Kind::Create(_, Source::Listed { columns, rows }) => rows.unwrap_or(columns),
@@ -56,6 +57,9 @@ impl Request {
         if let Command::Load(load) = &self.statement.command {
             return self.plan_load(&Load::clone(load)).await.map(Some);
         }
+        if let Command::Restore(restore) = self.statement.command.clone() {
+            return self.plan_restore(&restore).await.map(Some);
+        }
         if self.statement.command == Command::AlterColumns
             && let Parsed::Statement(statement) = self.statement.syntax()?
             && let ast::Statement::AlterTable(alter) = *statement
@@ -77,14 +81,14 @@ impl Request {
         }
     }
 
-    /// The id of the table that a `COPY` loads, and the columns that it fills.
-    pub fn describe_load(&self) -> Result<(i64, SentSchema)> {
+    /// The version of the table that a `COPY` loads, and the columns that it fills.
+    pub fn describe_load(&self) -> Result<((i64, u32), SentSchema)> {
         let Command::Load(load) = &self.statement.command else {
             return Err(Error::internal("a statement loads no table"));
         };
         let into =
             self.host.tables.insertion_into(&load.table, &load.columns, &self.principal()?)?;
-        Ok((into.table.id, SentSchema(into.columns())))
+        Ok((into.table.version(), SentSchema(into.columns())))
     }
 
     async fn plan_load(
@@ -94,7 +98,7 @@ impl Request {
         let insertion = self.host.tables.insertion_into(table, columns, &self.principal()?)?;
         let (location, sent) = match source {
             LoadSource::Location(location) => (Some(location.as_str()), None),
-            LoadSource::Round { table, sent, .. } if *table == insertion.table.id => {
+            LoadSource::Round { table, sent, .. } if *table == insertion.table.version() => {
                 (None, sent.as_ref().map(|it| &*it.0))
             }
             LoadSource::Round { .. } => return Err(conflict(&insertion.table.definition.name)),
@@ -153,78 +157,22 @@ impl Request {
             definition,
             replace,
             keeps_copies: creation.copies.is_none(),
-            alters: None,
+            refills: None,
         });
         let rows = rows.map(Into::into);
         Ok(Some(SentWrite { creates, layout, rows, if_not_exists, ..Default::default() }))
     }
 
-    /// `None` if the table is missing, and the statement is content with that.
-    async fn plan_alteration(&mut self, alter: ast::AlterTable) -> Result<Option<SentWrite>> {
-        let (directory, who) = (self.host.tables.directory()?, self.principal()?);
-        let Some(entry) = directory.find_if(&who, &written_name(&alter.name)?, alter.if_exists)?
-        else {
-            return Ok(None);
-        };
-        directory.authorize(&who, entry, Need::Ownership)?;
-        let name = directory.name_of(entry).to_string();
-        let (old, layout) = self.host.tables.stored_table(&name)?;
-        directory.entry_of(&old).ok_or_else(|| conflict(&name))?;
-        let mut alteration = Alteration::new(&directory, entry, &old.definition, &layout);
-        for operation in &alter.operations {
-            match operation {
-                ast::AlterTableOperation::AddColumn {
-                    if_not_exists,
-                    column_def,
-                    column_position: None,
-                    ..
-                } => {
-                    if !(*if_not_exists && alteration.has_column(&column_def.name)) {
-                        self.add_column(&mut alteration, column_def).await?;
-                    }
-                }
-                other => alteration.apply(other)?,
-            }
-        }
-        // An owner may alter a table that they may not read. New defaults were planned with their rights.
-        self.statement.may_read = Some(old.id);
-        let added_columns = alteration.added_columns();
-        let (query, (definition, layout, changes)) = (alteration.rows()?, alteration.finish());
-        let insertion = Insertion::into_new(definition.clone(), layout.clone());
-        let rows = Some(self.assigned(&insertion, query).await.map_err(Error::unlocated)?.into());
-        let creates = Some(NewTable {
-            definition,
-            replace: true,
-            keeps_copies: true,
-            alters: Some((old.id, changes)),
-        });
-        Ok(Some(SentWrite { creates, layout, rows, added_columns, ..Default::default() }))
-    }
-
-    async fn add_column(
-        &mut self,
-        alteration: &mut Alteration,
-        column: &ast::ColumnDef,
-    ) -> Result<()> {
-        let table = Alteration::table_of(column);
-        parameters::check_none(&table.columns)?;
-        // The text of a default ends where the list of columns does.
-        let text = format!("{}\n)", self.statement.text);
-        let (creation, source) = Creation::of(table, &alteration.name, &text, &self.origin())?;
-        let (Source::Query(query) | Source::Listed { columns: query, .. }) = source;
-        let pinned = self.pin_query(query).await?;
-        let (state, written) = self.bind(pinned).await.map_err(Error::unlocated)?;
-        let schema = self.optimize(state, written.clone())?.schema;
-        let (definition, layout) = creation.define(&written, &schema, None)?;
-        alteration.add_column(&definition, &layout)
-    }
-
     /// Where and when the statement was written.
-    fn origin(&self) -> String {
+    pub(super) fn origin(&self) -> String {
         pivotwell_dialect::origin(&self.viewer.variables.time_zone(), self.viewer.times)
     }
 
-    async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {
+    pub(super) async fn assigned(
+        &mut self,
+        insertion: &Insertion,
+        query: Box<ast::Query>,
+    ) -> Result<Lowered> {
         self.stored_in = Destination { columns: insertion.column_types(), part: Part::Whole };
         let pinned = self.pin_query(query).await?;
         let (state, plan) = self.bind(pinned).await?;
@@ -311,6 +259,9 @@ impl Request {
             Some((with, change)) => (Some(with.clone()), change.clone()),
             None => (None, *statement),
         };
+        if changes_the_past(&statement) {
+            return Err(pivotwell_dialect::no_past_of("of the table that a statement changes"));
+        }
         match statement {
             ast::Statement::CreateTable(create) => {
                 parameters::check_none(&create.columns)?;
@@ -331,6 +282,21 @@ impl Request {
                 self.host.tables.modification(with, change, &self.principal()?)?.into(),
             )),
         }
+    }
+}
+
+fn changes_the_past(statement: &ast::Statement) -> bool {
+    use ast::FromTable::{WithFromKeyword, WithoutKeyword};
+    let is_past =
+        |it: &ast::TableFactor| matches!(it, ast::TableFactor::Table { version: Some(_), .. });
+    match statement {
+        ast::Statement::Update(update) => is_past(&update.table.relation),
+        ast::Statement::Merge(merge) => is_past(&merge.table),
+        ast::Statement::Delete(ast::Delete {
+            from: WithFromKeyword(from) | WithoutKeyword(from),
+            ..
+        }) => from.iter().any(|it| is_past(&it.relation)),
+        _ => false,
     }
 }
 

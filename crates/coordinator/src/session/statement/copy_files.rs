@@ -37,7 +37,7 @@ pub enum LoadSource {
     Client { is_binary: bool },
     /// Some of what such a client has sent, for the table with this id. See [`super::upload`].
     Round {
-        table: i64,
+        table: (i64, u32),
         /// The types that the values had, if the client sent Arrow.
         sent: Option<SentSchema>,
         /// Planning does not read them, so they stay with the coordinator.

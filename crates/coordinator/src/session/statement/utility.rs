@@ -28,6 +28,9 @@ pub(super) fn parse(piece: &Piece) -> Result<Option<Command>> {
         "CREATE" => create_view::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
         "VACUUM" => |parser, _| vacuum::parse(parser).map(|it| Some(Command::Vacuum(it))),
+        "RESTORE" => |parser, piece| {
+            super::restore::parse(parser, piece).map(|it| Some(Command::Restore(it)))
+        },
         "UNLISTEN" => |parser, _| unlisten(parser).map(Some),
         "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END"
         | "ROLLBACK" | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),

@@ -9,11 +9,13 @@ use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::Expr;
 use futures::future::{join_all, try_join_all};
+use itertools::Either::{Left, Right};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
 use pivotwell_catalog::{
-    Directory, DirectoryUpdate, Layout, Reading, Statistics, Table, Views, WholeRead, conflict,
+    Directory, DirectoryUpdate, Layout, PastName, Reading, Statistics, Table, Views, WholeRead,
+    conflict,
 };
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
@@ -138,11 +140,12 @@ impl TableServer {
                 let table = self.written.insert(table);
                 (Table { statistics: Statistics::default(), ..Table::clone(table) }, layout)
             })),
+            Question::Past(name) => encode(self.past(&name)),
             Question::Outlines(names) => encode(
                 names
                     .iter()
-                    .filter_map(|name| catalog.table(name))
-                    .map(|table| Ok(outline(&table, catalog.layout(&table)?)))
+                    .filter_map(|name| catalog.table_with_layout(name).transpose())
+                    .map_ok(|(table, layout)| outline(&table, layout))
                     .collect::<Result<Vec<_>>>(),
             ),
             Question::View(id) => encode(Ok(self.views.get(&id))),
@@ -165,16 +168,34 @@ impl TableServer {
     /// Tells the transaction that `query` is about to read those tables.
     pub fn note_query(&self, query: &Query, reading: Reading) -> WholeRead {
         let (catalog, revision) = (self.tables.catalog(), self.pinned_as_of.unwrap_or_default());
-        let (tables, whole) =
-            (self.pinned.iter().map(|it| &**it.table()), query.tables_read_whole());
+        let (tables, whole) = (
+            self.pinned.iter().map(|it| &**it.table()).filter(|it| it.id != NAMELESS),
+            query.tables_read_whole(),
+        );
         catalog.note_query(tables.clone(), reading, revision);
         let whole = tables.filter(|table| whole.iter().any(|it| it.name == table.definition.name));
         catalog.whole_read(whole.map(|it| it.id).collect(), revision)
     }
 
-    /// The table that the statement was last given to write to.
+    /// The table that the statement was last given to write to. Fails with 40001 if the statement has read
+    /// it with other columns.
     pub fn written(&self) -> Result<Arc<Table>> {
-        self.written.clone().ok_or_else(|| Error::internal("no table was to be written to"))
+        let written =
+            self.written.clone().ok_or_else(|| Error::internal("no table was to be written to"))?;
+        match self.read().iter().any(|it| it.id == written.id && it.version() != written.version())
+        {
+            true => Err(conflict(&written.definition.name)),
+            false => Ok(written),
+        }
+    }
+
+    fn past(&self, name: &str) -> Result<[(Table, Layout); 2]> {
+        let name = PastName::parse(name).ok_or_else(|| Error::internal("a name has no time"))?;
+        let (today, past) = self.tables.past(&name)?;
+        let layout = self.tables.catalog().layout(&today)?.ok_or_else(|| conflict(&name.table))?;
+        let both = [(Table::clone(&today), layout), (past.table, past.layout)];
+        Ok(both
+            .map(|(table, layout)| (Table { statistics: Statistics::default(), ..table }, layout)))
     }
 
     /// The query, with its files. Its program can be sent on, and not be read.
@@ -189,7 +210,8 @@ impl TableServer {
         }
         let are_whole = self.tables.left_out().is_none();
         let counted = counted.into_iter().filter(|_| are_whole).filter_map(|(name, rows)| {
-            Some((self.pinned.iter().rfind(|it| it.name() == name)?.table().clone(), rows))
+            let table = self.pinned.iter().rfind(|it| it.name() == name)?.table();
+            (table.id != NAMELESS).then(|| (table.clone(), rows))
         });
         let program = Program::unread(&program).map_err(to_error)?;
         Ok(Lowered { query, program, schema: schema.0, counted: counted.collect(), outline })
@@ -198,15 +220,22 @@ impl TableServer {
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
         self.pinned_as_of.get_or_insert(self.tables.catalog().revision());
-        let pinned = self.tables.pin_named(names).await?;
-        let pins = pinned.into_iter().map(|pinned| {
-            Ok(Pin {
-                keys: self.keys_of(pinned.table())?,
-                are_keys_in_doubt: self.are_keys_in_doubt(pinned.table())?,
-                ..self.hold(pinned, sent)
-            })
-        });
-        pins.collect()
+        let (past, present): (Vec<_>, Vec<_>) = names
+            .iter()
+            .partition_map(|name| PastName::parse(name).map_or_else(|| Right(name.clone()), Left));
+        let mut pins = Vec::new();
+        for pinned in self.tables.pin_named(&present).await? {
+            let (keys, are_keys_in_doubt) =
+                (keys_of(&pinned), self.are_keys_in_doubt(pinned.table())?);
+            pins.push(Pin { keys, are_keys_in_doubt, ..self.hold(pinned, sent) });
+        }
+        for name in past {
+            if self.tables.catalog().table(&name.table).is_some() {
+                let (id, pinned) = self.tables.pin_past(&name).await?;
+                pins.push(Pin { id, ..self.hold(pinned, sent) });
+            }
+        }
+        Ok(pins)
     }
 
     /// `table` must be pinned already, so that the catalog knows of all rows that the query will read.
@@ -216,22 +245,12 @@ impl TableServer {
             && catalog.keys_in_doubt()?.iter().any(|it| it.table.id == table.id))
     }
 
-    fn keys_of(&self, table: &Table) -> Result<Vec<Vec<String>>> {
-        let layout = table.definition.is_stored().then(|| self.tables.catalog().layout(table));
-        let Some(Layout { rules, constraints, .. }) = layout.transpose()?.flatten() else {
-            return Ok(vec![]);
-        };
-        let name = |&at: &usize| {
-            rules[at].required.then(|| table.definition.schema.field(at).name().clone())
-        };
-        Ok(constraints.keys.iter().filter_map(|key| key.iter().map(name).collect()).collect())
-    }
-
     fn hold(&mut self, pinned: PinnedTable, sent: &mut Sent) -> Pin {
         let name = pinned.name().to_owned();
         let pin = Pin {
             table: if_new(pinned.table(), sent.tables.entry(name.clone()).or_default()),
             name,
+            id: pinned.table().id,
             number: self.pinned.len(),
             keys: vec![],
             are_keys_in_doubt: false,
@@ -291,6 +310,13 @@ impl TableServer {
         self.lists.push(std::mem::replace(&mut selection.files, stand_in));
         selection
     }
+}
+
+fn keys_of(pinned: &PinnedTable) -> Vec<Vec<String>> {
+    let Some(Layout { rules, constraints, .. }) = pinned.layout() else { return Vec::new() };
+    let schema = &pinned.table().definition.schema;
+    let name = |&at: &usize| rules[at].required.then(|| schema.field(at).name().clone());
+    constraints.keys.iter().filter_map(|key| key.iter().map(name).collect()).collect()
 }
 
 fn into_exprs(
