@@ -36,6 +36,23 @@ CHANGED_SINCE = {
     "2a11e0a": CHANGED
     | {'SELECT * FROM "of char(4)"': lambda then: replaced(then, {"ab": "ab  "})},
 }
+#: The catalog called these text, or left out their digits.
+DECLARED = {
+    "char": "character(1)",
+    "char(4)": "character(4)",
+    "varchar": "character varying",
+    "varchar(5)": "character varying(5)",
+    "time(1)": "time(1) without time zone",
+    "timestamp(0)[]": "timestamp(0) without time zone[]",
+    **{f"timestamp({n})": f"timestamp({n}) without time zone" for n in (0, 3, 6)},
+    **{f"timestamptz({n})": f"timestamp({n}) with time zone" for n in (0, 3)},
+}
+#: Those of them that a version did not store either.
+NOT_RECORDED = {
+    "0e7f972": ["char", "char(4)", "varchar", "varchar(5)", "time(1)", "timestamp(6)"],
+    "2a11e0a": ["varchar", "time(1)", "timestamp(6)"],
+    "40717ff6": ["timestamp(6)"],
+}
 WITHOUT_REPLICAS = {"0e7f972", "2a11e0a"}
 
 
@@ -70,10 +87,11 @@ def differences(cluster: Cluster, version: str, answers: list) -> dict:
         expected = gist(then)
         if change := CHANGED_SINCE.get(version, {}).get(sql):
             expected = change(expected)
-        if sql == DECLARED_TYPES and version != "0e7f972":
-            # The catalog called a char(n) text.
-            padded = {"of char": "character(1)", "of char(4)": "character(4)"}
-            expected = [[of, padded.get(of, it)] for of, it in expected]
+        if sql == DECLARED_TYPES:
+            shown = {
+                f"of {it}": DECLARED[it] for it in DECLARED.keys() - NOT_RECORDED.get(version, [])
+            }
+            expected = [[of, shown.get(of, it)] for of, it in expected]
         if gist(now) != expected and expected not in ["0A000", "42601", "XX000"]:
             found[user, sql] = {"then": expected, "now": now.get("message") or gist(now)}
     return found
