@@ -17,6 +17,12 @@ pub struct Groups {
     pub members: Vec<u32>,
 }
 
+impl Default for Groups {
+    fn default() -> Self {
+        Self { starts: vec![0], members: Vec::new() }
+    }
+}
+
 /// The groups of some consecutive rows.
 pub enum Membership {
     /// Each row names its group, or has none. A bit says which.
@@ -82,6 +88,12 @@ impl Groups {
             pace.tick().await;
         }
         Some(Self { starts, members })
+    }
+
+    /// Adds a group, whose name is the next number.
+    pub fn push(&mut self, members: impl Iterator<Item = u32>) {
+        self.members.extend(members);
+        self.starts.push(self.members.len() as u32);
     }
 
     /// Where a group's rows are in `members`.

@@ -21,7 +21,7 @@ use pivotwell_runtime::bits::{set_offsets, where_true};
 use super::batches::Measured;
 use super::candidates::{Pairs, Search, Unmatched};
 use super::output::Sources;
-use super::search::{self, Index, Walk};
+use super::search::{self, Cells, Index, Walk};
 use super::shape::Shape;
 use super::{JoinCounters, JoinTable, NO_ROW, first};
 
@@ -60,6 +60,7 @@ pub struct Pass {
     /// Set once the pass searches, instead of listing all rows of a key.
     index: Option<Arc<Index>>,
     unmatched_in_index: search::Unmatched,
+    cells: Cells,
     state: State,
 }
 
@@ -75,14 +76,23 @@ struct Matching {
     probe: Measured,
     keys: Vec<ArrayRef>,
     search: Search,
-    /// Takes the place of `search` if the pass has an index.
-    walk: Option<Walk>,
+    listing: Listing,
     candidates: Pairs,
     /// Kept if the probe side is preserved.
     matched: Option<Vec<bool>>,
     /// Kept if every probe row comes out exactly once, so that its columns need no copying.
     partners: Option<Vec<u32>>,
     rows_counted: usize,
+}
+
+/// Where the candidates of a batch come from.
+enum Listing {
+    /// Its [`Search`] goes through the table's groups, or the pass's [`Cells`].
+    Groups,
+    Cells {
+        is_exact: bool,
+    },
+    Walk(Walk),
 }
 
 /// Rows of one side that are yet to come out.
@@ -121,6 +131,7 @@ impl Pass {
             unmatched,
             index: None,
             unmatched_in_index: Default::default(),
+            cells: Cells::default(),
             state,
         }
     }
@@ -148,9 +159,9 @@ impl Pass {
         &mut self,
         batch: RecordBatch,
         keys: Vec<ArrayRef>,
-        hits: Pairs,
+        mut hits: Pairs,
     ) -> Result<()> {
-        let walk = self.walk(&batch, &hits).await?;
+        let listing = self.listing(&batch, &mut hits).await?;
         let (kind, rows) = (self.shape.kind, batch.num_rows());
         let earlier = self.chunk.matched.get(self.batches_done);
         let matched = kind.preserves(Side::Probe).then(|| match earlier {
@@ -163,7 +174,7 @@ impl Pass {
             probe: Measured::new(batch),
             keys,
             search: Search::default(),
-            walk,
+            listing,
             candidates: Pairs::default(),
             matched,
             partners: (once_each && is_whole || self.shape.carrier.is_some())
@@ -174,28 +185,40 @@ impl Pass {
             self.record(&mut matching, &hits);
         }
         if self.tests_pairs() || (kind.yields_pairs() && matching.partners.is_none()) {
-            match self.table.groups() {
-                Some(_) if matching.walk.is_some() => {}
-                Some(groups) => matching.search = Search::new(hits, groups),
-                None => matching.candidates = hits,
+            match (&matching.listing, self.table.groups()) {
+                (Listing::Walk(_), _) => {}
+                (Listing::Cells { .. }, _) => {
+                    matching.search = Search::new(hits, &self.cells.candidates)
+                }
+                (Listing::Groups, Some(groups)) => matching.search = Search::new(hits, groups),
+                (Listing::Groups, None) => matching.candidates = hits,
             }
         }
         self.state = State::Matching(matching);
         Ok(())
     }
 
-    /// `None` if every row of each hit's group is to be a candidate.
-    async fn walk(&mut self, batch: &RecordBatch, hits: &Pairs) -> Result<Option<Walk>> {
+    /// For a listing by cells, it gives each of the `hits` its cell.
+    async fn listing(&mut self, batch: &RecordBatch, hits: &mut Pairs) -> Result<Listing> {
         let (Some(searcher), Some(groups)) = (&self.shape.searcher, self.table.groups()) else {
-            return Ok(None);
+            return Ok(Listing::Groups);
         };
         let pairs = groups.spans(&hits.build).map(|span| span.len() as u64).sum();
         if self.index.is_none() && pairs > 0 {
             self.index = searcher.index(&self.table, hits, pairs).await?;
         }
-        let Some(index) = self.index.clone() else { return Ok(None) };
+        let Some(index) = self.index.clone() else { return Ok(Listing::Groups) };
         self.counters.searched.fetch_add(pairs, Relaxed);
-        Walk::new(index, &searcher.condition, batch, hits).map(Some)
+        let (kind, condition) = (self.shape.kind, &searcher.condition);
+        // A first match and a semi join of the build side skip most candidates as they walk.
+        if condition.first_by.is_none()
+            && (kind.yields_pairs() || kind.preserves(Side::Probe))
+            && let Some(cells) = self.cells.find(&index, condition, batch, hits)?
+        {
+            *hits = cells;
+            return Ok(Listing::Cells { is_exact: index.is_exact() });
+        }
+        Walk::new(index, condition, batch, hits).map(Listing::Walk)
     }
 
     /// Learns that the probe side has ended.
@@ -249,7 +272,12 @@ impl Pass {
         self.count_probed(&mut matching, last_row as usize + 1);
         if self.tests_pairs() {
             self.counters.tested.fetch_add(pairs.len() as u64, Relaxed);
-            if !matching.walk.as_ref().is_some_and(Walk::is_exact) || self.table.is_mixed() {
+            let is_exact = match &matching.listing {
+                Listing::Groups => false,
+                Listing::Cells { is_exact } => *is_exact,
+                Listing::Walk(walk) => walk.is_exact(),
+            };
+            if !is_exact || self.table.is_mixed() {
                 self.test(&matching, &mut pairs)?;
             }
             self.record(&mut matching, &pairs);
@@ -265,10 +293,14 @@ impl Pass {
     }
 
     fn more_candidates(&mut self, matching: &mut Matching) -> Pairs {
-        let Some(groups) = self.table.groups() else { return Pairs::default() };
+        let groups = match (&matching.listing, self.table.groups()) {
+            (Listing::Cells { .. }, _) => &self.cells.candidates,
+            (_, Some(groups)) => groups,
+            (_, None) => return Pairs::default(),
+        };
         let (search, limit) = (&mut matching.search, self.step_rows);
         let wanted = (self.shape.kind.yields_pairs(), &matching.matched, &self.build_matched);
-        if let Some(walk) = &mut matching.walk {
+        if let Listing::Walk(walk) = &mut matching.listing {
             return match (&matching.partners, wanted) {
                 (Some(partners), _) => walk.until_first_matches(limit, partners),
                 (_, (false, Some(matched), _)) => walk.until_probe_matches(limit, matched),

@@ -13,6 +13,7 @@
 //!
 //! Only the listing of candidates differs from a hash join. Verdicts, marks and spilling are shared.
 
+mod cells;
 mod codes;
 mod maxima;
 mod sorted;
@@ -34,6 +35,7 @@ use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::pace::Pace;
 use tokio::sync::OnceCell;
 
+pub(super) use self::cells::Cells;
 pub(super) use self::codes::{evaluate_all, sort_codes};
 use self::sorted::SortedRows;
 pub(super) use self::sorted::sort_paced;
@@ -283,6 +285,11 @@ impl Sizes for BuildRows {
 }
 
 impl Index {
+    /// Whether every candidate passes the residual.
+    pub fn is_exact(&self) -> bool {
+        self.branches.iter().flatten().all(|branch| branch.is_exact)
+    }
+
     pub fn memory(&self) -> usize {
         let ranks = self.ranks.as_deref().map_or(0, size_of_val);
         ranks + self.branches.iter().flatten().map(SortedRows::memory).sum::<usize>()

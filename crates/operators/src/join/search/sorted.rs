@@ -18,6 +18,7 @@ use pivotwell_protocol::{ColumnId, JoinKey, Side};
 use pivotwell_runtime::pace::Pace;
 
 use super::Branch;
+use super::cells::{Steps, digit};
 use super::codes::{Dictionary, evaluate, evaluate_all, passing};
 use super::maxima::{BLOCK, Block, Maxima};
 use crate::join::build_rows::BuildRowsBuilder;
@@ -56,6 +57,8 @@ struct Edge {
     /// By position. For a loose bound, the greatest code from there to the group's end.
     codes: Vec<u64>,
     dictionary: Option<Dictionary>,
+    /// If the bound takes few values.
+    steps: Option<Steps>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -123,13 +126,14 @@ impl SortedRows {
         for ((by_row, trend), dictionary) in codes.into_iter().zip(trends).zip(dictionaries) {
             let mut codes: Vec<u64> = rows.iter().map(|&row| by_row[row as usize]).collect();
             drop(by_row);
+            let steps = Steps::of(&codes).filter(|_| ranks.is_none() && by_keys.is_none());
             if trend == Trend::Loose {
                 loose.push(codes.clone());
                 for at in groups(&starts).flat_map(|it| (it.start..it.end - 1).rev()) {
                     codes[at] = codes[at].max(codes[at + 1]);
                 }
             }
-            edges.push(Edge { trend, codes, dictionary });
+            edges.push(Edge { trend, codes, dictionary, steps });
             pace.tick().await;
         }
         let mut positions = vec![NO_ROW; if keeps_positions { table.len() } else { 0 }];
@@ -165,17 +169,14 @@ impl SortedRows {
             + codes * size_of::<u64>()
             + dictionaries.map(Dictionary::memory).sum::<usize>()
             + self.by_keys.as_ref().map_or(0, |table| table.memory().0 as usize)
+            + self.edges.iter().flat_map(|edge| &edge.steps).map(Steps::memory).sum::<usize>()
             + self.maxima.memory()
     }
 
     /// `hits` are the probe rows that have a group in the join's table, with that group.
     pub fn locate(&self, branch: &Branch, probe: &RecordBatch, hits: &Pairs) -> Result<Located> {
-        let (count, columns, mut present) = (probe.num_rows(), self.loose.len() + 1, None);
-        let mut spans = vec![0..0; count];
-        for filter in &branch.probe_filters {
-            present =
-                NullBuffer::union(present.as_ref(), Some(&passing(&evaluate(filter, probe)?)));
-        }
+        let (count, columns) = (probe.num_rows(), self.loose.len() + 1);
+        let (mut spans, mut present) = (vec![0..0; count], passing_filters(branch, probe)?);
         if present.as_ref().is_some_and(|it| it.null_count() == count) {
             return Ok(Located { spans, limits: Vec::new(), columns });
         }
@@ -209,15 +210,34 @@ impl SortedRows {
         Ok(Located { spans, limits, columns })
     }
 
+    /// Numbers such that probe rows of one group that agree in them have the same candidates. `None`
+    /// if the branch has keys, or a bound that takes many values.
+    pub fn ranks(&self, branch: &Branch, probe: &RecordBatch) -> Result<Option<Vec<ArrayRef>>> {
+        let steps: Option<Vec<_>> = self.edges.iter().map(|edge| edge.steps.as_ref()).collect();
+        let Some(steps) = steps.filter(|_| self.by_keys.is_none()) else { return Ok(None) };
+        let (count, present) = (probe.num_rows(), passing_filters(branch, probe)?);
+        if steps.is_empty() || present.as_ref().is_some_and(|it| it.null_count() == count) {
+            return Ok(Some(vec![digit(vec![0; count], present); steps.len().max(1)]));
+        }
+        let ranks =
+            branch.bounds.iter().zip(&self.edges).zip(steps).map(|((bound, edge), steps)| {
+                let coded = bound.code_probe(probe, edge.dictionary.as_ref())?;
+                let present = NullBuffer::union(present.as_ref(), coded.present.as_ref());
+                Ok(digit(steps.ranks(&coded.codes), present))
+            });
+        ranks.collect::<Result<_>>().map(Some)
+    }
+
     /// Whether every row in a located span is a candidate.
     pub fn is_tight(&self) -> bool {
         self.loose.is_empty()
     }
 
-    /// Whether this branch finds the pair.
+    /// Whether this branch finds the pair. A join that yields no pairs may be offered one twice, so
+    /// it keeps no positions, and is told that it does not.
     #[inline]
     pub fn finds(&self, located: &Located, probe_row: usize, build_row: usize) -> bool {
-        let position = self.positions[build_row];
+        let Some(&position) = self.positions.get(build_row) else { return false };
         located.spans[probe_row].contains(&position)
             && self.passes(position as usize, located.limits(probe_row))
     }
@@ -288,6 +308,13 @@ impl SortedRows {
             }
         }
     }
+}
+
+/// The rows of `probe` that pass the filters of `branch`. `None` if it has none.
+fn passing_filters(branch: &Branch, probe: &RecordBatch) -> Result<Option<NullBuffer>> {
+    branch.probe_filters.iter().try_fold(None, |present, filter| {
+        Ok(NullBuffer::union(present.as_ref(), Some(&passing(&evaluate(filter, probe)?))))
+    })
 }
 
 /// Raises `maxima` to those of the rows in `block` that have any merit.

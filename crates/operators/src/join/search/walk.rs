@@ -93,7 +93,7 @@ impl Walk {
         self.begun > 0 && self.branch(self.begun - 1).is_some_and(|it| it.0.is_exact)
     }
 
-    /// Every candidate, once.
+    /// Every candidate, and only once if the join yields pairs.
     pub fn every_pair(&mut self, limit: usize) -> Pairs {
         loop {
             let mut pairs = self.next_pairs(limit, |turn| {

@@ -1,6 +1,7 @@
 //! Runs joins over batches in memory. `differential` checks their answers, and `limits` what they
 //! may cost.
 
+mod bands;
 mod differential;
 mod key_forms;
 mod limits;
