@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
+use pivotwell_runtime::gather::gather;
 use pivotwell_runtime::simd;
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +33,26 @@ impl Numbers {
     pub fn pack<T: Number>(values: &mut [T], order: &[u32], out: &mut Vec<u8>) -> Self {
         let factor = divide_out_factor(values);
         let (least, most) = extremes(values);
-        let distance = |row: u32| values[row as usize].into().wrapping_sub(least) as u64;
-        let distances = Self::pack_unsigned(most.abs_diff(least), order, distance, out);
+        let distance = |value: T| value.into().wrapping_sub(least) as u64;
+        let distances = Self::pack_in_order(most.abs_diff(least), values, order, distance, out);
         Self { least: least.wrapping_mul(factor), factor, ..distances }
+    }
+
+    /// As [`Self::pack_unsigned`], for the items at the positions in `order`.
+    pub fn pack_in_order<T: Copy>(
+        most: u64,
+        items: &[T],
+        order: &[u32],
+        number: impl Fn(T) -> u64,
+        out: &mut Vec<u8>,
+    ) -> Self {
+        /// So many fill whole bytes. They are gathered in a loop of their own, which prefetches.
+        const AT_A_TIME: usize = 2048;
+        let all = Self::pack_unsigned(most, &[], &number, out);
+        for part in order.chunks(AT_A_TIME).filter(|_| most > 0) {
+            Self::pack_unsigned(most, &gather(items, part, |item| item), &number, out);
+        }
+        all
     }
 
     /// Appends the `number` of each item to `out`. None is above `most`.
@@ -253,8 +271,12 @@ mod tests {
     fn any_stretch_of_any_numbers_comes_back() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for case in 0..20_000 {
-            let (count, shift) =
-                (random.random_range(1..[200, 700][case as usize % 9 / 8]), case % 65);
+            let (count, shift) = (
+                random.random_range(
+                    1..[200, 700, 5000][case as usize % 9 / 8 + case as usize % 99 / 98],
+                ),
+                case % 65,
+            );
             let base = [0, i64::MIN, i64::MAX, random.random()][case as usize % 4];
             let factor = [1, 1, 0, -6, 1_000_000, 1 << 62, i64::MIN][case as usize % 7];
             let draw = |_| base.wrapping_add(random.random::<u64>().unbounded_shr(shift) as i64);

@@ -87,8 +87,8 @@ impl StringsBuilder {
                 let (codes, mut dictionary) = (words.take_codes(), TextsBuilder::default());
                 words.dictionary().iter().for_each(|word| dictionary.push(word));
                 let (count, longest) = (words.dictionary().len(), dictionary.longest());
-                let (most, code) = (count.saturating_sub(1), |row| codes[row as usize].into());
-                let codes = Numbers::pack_unsigned(most as u64, order, code, out);
+                let most = count.saturating_sub(1) as u64;
+                let codes = Numbers::pack_in_order(most, &codes, order, u64::from, out);
                 let dictionary = dictionary.pack(&Vec::from_iter(0..count as u32), out);
                 Values::Words { codes, dictionary, count, longest }
             }

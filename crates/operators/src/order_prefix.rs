@@ -8,7 +8,6 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
-use pivotwell_runtime::bits::fill_nulls;
 use pivotwell_runtime::views::Views;
 
 use crate::join::packing::{Integer, with_integers};
@@ -30,66 +29,102 @@ impl Prefixes {
             let (column, Some(value_room @ 1..)) = (&columns[position], room.checked_sub(1)) else {
                 return Ok(Self { of_rows, are_whole: false });
             };
-            let (mut values, width) = ascending(column, value_room)?;
-            let bits = width.unwrap_or(u128::BITS).min(value_room);
-            let (null, flip) = (u128::from(!options.nulls_first) << bits, (1 << bits) - 1);
-            let flip = if options.descending { flip } else { 0 } | null ^ 1 << bits;
-            values.iter_mut().for_each(|value| *value = *value >> (u128::BITS - bits) ^ flip);
-            column.logical_nulls().iter().for_each(|nulls| fill_nulls(&mut values, nulls, null));
-            room = value_room - bits;
-            of_rows.iter_mut().zip(values).for_each(|(prefix, value)| *prefix |= value << room);
-            if width != Some(bits) {
-                return Ok(Self { of_rows, are_whole: false });
+            let mut field = Field { prefixes: &mut of_rows, column, options, room: value_room };
+            match field.add_column()? {
+                Some(width) if width <= value_room => room = value_room - width,
+                _ => return Ok(Self { of_rows, are_whole: false }),
             }
         }
         Ok(Self { of_rows, are_whole: true })
     }
 }
 
-/// Numbers that never fall as the values rise, of which the top bits count: at most so many as there is
-/// `room` for. Also how many tell all values apart, if any number does.
-fn ascending(column: &ArrayRef, room: u32) -> Result<(Vec<u128>, Option<u32>)> {
-    fn integers<T: Integer>(values: &[T]) -> (Vec<u128>, Option<u32>) {
-        let (bits, is_signed) = (8 * size_of::<T>() as u32, T::usize_as(usize::MAX) < T::default());
-        let shifted = values.iter().map(|&value| (value.into() << (128 - bits)).cast_unsigned());
-        (shifted.map(|value| value ^ u128::from(is_signed) << 127).collect(), Some(bits))
-    }
-    Ok(match column.data_type() {
-        DataType::Decimal128(..) => {
-            // The top bits of most are all alike, so the rare large ones are clamped instead.
-            let most = (1 << (room - 1)) - 1;
-            let values = column.as_primitive::<Decimal128Type>().values().iter();
-            let clamped = values.map(|&it| (it.clamp(-most, most) << (128 - room)).cast_unsigned());
-            (clamped.map(|value| value ^ 1 << 127).collect(), None)
-        }
-        DataType::Float64 => {
-            let bits = column.as_primitive::<Float64Type>().values().iter().map(|it| it.to_bits());
-            let ordered = bits.map(|bits| bits ^ (bits.cast_signed() >> 63).cast_unsigned() >> 1);
-            integers(&Vec::from_iter(ordered.map(u64::cast_signed)))
-        }
-        DataType::Boolean => {
-            (column.as_boolean().values().iter().map(|it| u128::from(it) << 127).collect(), Some(1))
-        }
-        DataType::Utf8View | DataType::BinaryView => {
-            let (Views { views, buffers }, no_texts) = (Views::new(column), [Default::default()]);
-            let buffers = if buffers.is_empty() { &no_texts } else { buffers };
-            let first = |row| first_bytes(Views::onward(&views, buffers, row), views[row] as u32);
-            ((0..views.len()).map(first).collect(), None)
-        }
-        other => with_integers!(column, values => integers(values), {
-            let converter = RowConverter::new(vec![SortField::new(other.clone())])?;
-            let rows = converter.convert_columns(std::slice::from_ref(column))?;
-            (rows.iter().map(|row| first_bytes(row.data(), row.data().len() as u32)).collect(), None)
-        }),
-    })
+/// One column's place in the prefixes: the bit at `room`, and those below it.
+struct Field<'a> {
+    prefixes: &'a mut [u128],
+    column: &'a ArrayRef,
+    options: SortOptions,
+    room: u32,
 }
 
-/// The first `length` of `bytes`, as far as they fit, and zeros after them.
-#[inline(always)]
-fn first_bytes(bytes: &[u8], length: u32) -> u128 {
-    let padded = || std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
-    let word = u128::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(padded));
-    word & !u128::MAX.unbounded_shr(8 * length.min(16))
+impl Field<'_> {
+    /// Returns how many bits would tell all values apart, if any number does.
+    fn add_column(&mut self) -> Result<Option<u32>> {
+        let (column, room) = (self.column, self.room);
+        Ok(match column.data_type() {
+            DataType::Decimal128(..) => {
+                // The top bits of most are all alike, so the rare large ones are clamped instead.
+                let (values, half) =
+                    (column.as_primitive::<Decimal128Type>().values(), 1 << (room - 1));
+                self.add(room, values.iter().map(|&it| (it.clamp(-half, half - 1) + half) as u128));
+                None
+            }
+            DataType::Float64 => {
+                let bits =
+                    column.as_primitive::<Float64Type>().values().iter().map(|it| it.to_bits());
+                let flipped =
+                    |bits: u64| bits ^ ((bits.cast_signed() >> 63).cast_unsigned() | 1 << 63);
+                self.add_words(u64::BITS, bits.map(flipped))
+            }
+            DataType::Boolean => {
+                self.add_words(1, column.as_boolean().values().iter().map(u64::from))
+            }
+            DataType::Utf8View | DataType::BinaryView => {
+                let (Views { views, buffers }, no_texts) =
+                    (Views::new(column), [Default::default()]);
+                let buffers = if buffers.is_empty() { &no_texts } else { buffers };
+                let text = |row| (Views::onward(&views, buffers, row), views[row] as u32 as usize);
+                self.add_bytes((0..views.len()).map(text))
+            }
+            other => with_integers!(column, values => self.add_integers(values), {
+                let converter = RowConverter::new(vec![SortField::new(other.clone())])?;
+                let rows = converter.convert_columns(std::slice::from_ref(column))?;
+                self.add_bytes(rows.iter().map(|row| (row.data(), row.data().len())))
+            }),
+        })
+    }
+
+    /// None is wider than 64 bits.
+    fn add_integers<T: Integer>(&mut self, values: &[T]) -> Option<u32> {
+        let (width, is_signed) =
+            (8 * size_of::<T>() as u32, T::usize_as(usize::MAX) < T::default());
+        let least = -i128::from(is_signed) << (width - 1);
+        self.add_words(width, values.iter().map(|value| value.above(least)))
+    }
+
+    #[inline(always)]
+    fn add_words(&mut self, width: u32, words: impl Iterator<Item = u64>) -> Option<u32> {
+        let lost = width.saturating_sub(self.room);
+        self.add(width - lost, words.map(|word| u128::from(word >> lost)));
+        Some(width)
+    }
+
+    /// Each value is so many of some bytes. A shorter one is padded with zeros.
+    #[inline(always)]
+    fn add_bytes<'b>(&mut self, values: impl Iterator<Item = (&'b [u8], usize)>) -> Option<u32> {
+        let (masks, lost): ([_; 17], _) =
+            (std::array::from_fn(|it| !u128::MAX.unbounded_shr(8 * it as u32)), 128 - self.room);
+        let first_bits = |(bytes, length): (&[u8], usize)| {
+            let padded = || std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
+            let word = u128::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(padded));
+            (word & masks[length.min(16)]) >> lost
+        };
+        self.add(self.room, values.map(first_bits));
+        None
+    }
+
+    /// `values` have so many `bits`, and never fall as the column's values rise.
+    #[inline(always)]
+    fn add(&mut self, bits: u32, values: impl Iterator<Item = u128>) {
+        let (shift, SortOptions { descending, nulls_first }) = (self.room - bits, self.options);
+        let (flag, all) = (1 << self.room, ((1 << bits) - 1) << shift);
+        let flip = if nulls_first { flag } else { 0 } | if descending { all } else { 0 };
+        self.prefixes.iter_mut().zip(values).for_each(|(prefix, it)| *prefix |= it << shift ^ flip);
+        let nulls = self.column.logical_nulls().map(|nulls| !nulls.inner());
+        for row in nulls.iter().flat_map(|nulls| nulls.set_indices()) {
+            self.prefixes[row] = self.prefixes[row] & !all ^ flag;
+        }
+    }
 }
 
 #[cfg(test)]

@@ -3,8 +3,9 @@
 /// So many rows ahead covers a miss of the last cache, also in a loop that does nothing else.
 pub const AHEAD: usize = 64;
 
-/// A table of up to so many bytes is mostly in a core's own cache, so prefetching it only costs time.
-pub const CACHED_BYTES: usize = 512 << 10;
+/// A larger table is worth prefetching. Even if it fits a core's second cache, each batch that passes
+/// through drives it out.
+pub const CACHED_BYTES: usize = 64 << 10;
 
 /// Starts to fetch the item at `position`, which may be out of bounds.
 #[inline(always)]

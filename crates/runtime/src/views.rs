@@ -206,8 +206,10 @@ fn equal_in_blocks<const BLOCKS: usize>(left: &Views, right: &Views) -> Vec<bool
         let (length, have_same_head) = (views[at] as u32, views[at] as u64 == others[at] as u64);
         let (own, other) =
             (Views::onward(views, buffers, at), Views::onward(others, other_buffers, at));
-        let blocks = |bytes: &'_ [u8]| bytes.as_chunks::<32>().0.first_chunk::<BLOCKS>().copied();
-        match (blocks(own), blocks(other)) {
+        match (
+            own.as_chunks().0.first_chunk::<BLOCKS>(),
+            other.as_chunks().0.first_chunk::<BLOCKS>(),
+        ) {
             (Some(own), Some(other)) if length as usize <= 32 * BLOCKS => {
                 let same = |it: usize| u64::from(same_bytes(&own[it], &other[it])) << (32 * it);
                 have_same_head & ((0..BLOCKS).map(same).sum::<u64>().trailing_ones() >= length)

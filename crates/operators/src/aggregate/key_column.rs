@@ -94,37 +94,41 @@ impl KeyColumn {
 
     /// Whether each of these `rows` has the same bits as the key of its group.
     pub fn agrees(&self, column: &ArrayRef, rows: &[u32], groups: &[usize]) -> bool {
-        let data = column.to_data();
-        if has_views(&self.data_type) {
-            // The views are gathered first, in loops whose cache misses overlap.
+        // The keys are gathered first, in loops whose cache misses overlap.
+        let (data, groups) = (column.to_data(), gather(groups, rows, |group| group as u32));
+        if rows.is_empty() {
+            return true;
+        } else if has_views(&self.data_type) {
             let (all, own) = (Views::new(column), self.values.typed_data::<u128>());
             let texts = Views { views: gather(&all.views, rows, |it| it).into(), ..all };
-            let keys = gather(groups, rows, |group| own[group]);
-            let keys = Views { views: keys.into(), buffers: &self.texts };
+            let keys = Views { views: gather(own, &groups, |it| it).into(), buffers: &self.texts };
             return !equal_strings(&texts, &keys).contains(&false)
-                && self.all(&data, rows, groups, |_, _| true);
+                && self.all(&data, rows, &groups, |_| true);
         }
         with_word!(self.data_type, Word => {
             let (values, own) = (data.buffer::<Word>(0), self.values.typed_data::<Word>());
-            self.all(&data, rows, groups, |row, group| values[row] == own[group])
+            let keys = gather(own, &groups, |it| it);
+            self.all(&data, rows, &groups, |at| values[rows[at] as usize] == keys[at])
         })
     }
 
+    /// `groups` has one for each of `rows`, and `are_equal` is given a position among them.
     #[inline(always)]
     fn all(
         &self,
         data: &ArrayData,
         rows: &[u32],
-        groups: &[usize],
-        are_equal: impl Fn(usize, usize) -> bool,
+        groups: &[u32],
+        are_equal: impl Fn(usize) -> bool,
     ) -> bool {
-        let mut pairs = rows.iter().map(|&row| (row as usize, groups[row as usize]));
         if data.nulls().is_none() && self.nulls.as_slice().is_none() {
-            return pairs.all(|(row, group)| are_equal(row, group));
+            return (0..rows.len()).all(are_equal);
         }
-        pairs.all(|(row, group)| match (data.is_valid(row), self.nulls.is_valid(group)) {
-            (true, true) => are_equal(row, group),
-            (row_has_value, key_has_value) => row_has_value == key_has_value,
+        (0..rows.len()).all(|at| {
+            match (data.is_valid(rows[at] as usize), self.nulls.is_valid(groups[at] as usize)) {
+                (true, true) => are_equal(at),
+                (row_has_value, key_has_value) => row_has_value == key_has_value,
+            }
         })
     }
 

@@ -7,7 +7,7 @@ use std::hint::select_unpredictable;
 
 use pivotwell_runtime::bits::zeroed;
 use pivotwell_runtime::gather::gather_32;
-use pivotwell_runtime::prefetch::{AHEAD, prefetch};
+use pivotwell_runtime::prefetch::{AHEAD, CACHED_BYTES, prefetch};
 use pivotwell_runtime::simd::empty_or_tagged;
 
 /// A slot for every code is affordable up to this many for each row that could have one.
@@ -139,9 +139,16 @@ fn find_hashed(
     found: &mut [usize],
 ) -> usize {
     let (last, hashes) = (slots.len() - 1, hashes_of(wanted));
-    let (tag_mask, hashes) = (!(last as u32), hashes.iter().zip(&hashes[AHEAD..]));
-    for ((group, &code), (&hash, &later)) in found.iter_mut().zip(wanted).zip(hashes) {
+    let (tag_mask, has_many) = (!(last as u32), size_of_val(&codes[..count]) > 4 * CACHED_BYTES);
+    let hashes = hashes.iter().zip(hashes[AHEAD / 2..].iter().zip(&hashes[AHEAD..]));
+    for ((group, &code), (&hash, (&soon, &later))) in found.iter_mut().zip(wanted).zip(hashes) {
         prefetch(slots, home(later, last));
+        if has_many {
+            // Its bucket has arrived by now, and says which group's code it will be compared with.
+            let bucket = bucket(slots, home(soon, last));
+            let likely = empty_or_tagged(bucket, tag_mask, soon & tag_mask).trailing_zeros();
+            prefetch(codes, (bucket[likely as usize % BUCKET] as usize & last).saturating_sub(1));
+        }
         let (first, tag) = (home(hash, last), hash & tag_mask);
         let likely = empty_or_tagged(bucket(slots, first), tag_mask, tag).trailing_zeros();
         let mut at = first + likely as usize;

@@ -3,7 +3,7 @@
 use arrow::array::{MAX_INLINE_VIEW_LEN, make_view};
 use arrow::buffer::Buffer;
 use parquet::errors::ParquetError;
-use pivotwell_runtime::views::view_of;
+use pivotwell_runtime::views::{measure, view_of};
 
 use super::values::Picks;
 use super::{Result, damaged};
@@ -31,14 +31,24 @@ impl TextBuffers {
     ) -> Result<()> {
         let (bytes, index, start) = (page.as_slice(), self.0.len() as u32, *position);
         let mut at = start;
-        match picks {
-            Picks::Run { skip, .. } => {
+        match (picks, even_spacing(&bytes[at..], picks.passed())) {
+            (_, Some(spacing)) => {
+                for (view, number) in views.iter_mut().zip(0..) {
+                    let value = match picks {
+                        Picks::Run { skip, .. } => skip + number,
+                        Picks::Offsets(offsets) => offsets[number] as usize,
+                    };
+                    *view = view_at(bytes, start + value * spacing, index)?.0;
+                }
+                at += picks.passed() * spacing;
+            }
+            (Picks::Run { skip, .. }, None) => {
                 at = (0..skip).try_fold(at, |at, _| end_of_value(bytes, at))?;
                 for view in views.iter_mut() {
                     (*view, at) = view_at(bytes, at, index)?;
                 }
             }
-            Picks::Offsets(offsets) => {
+            (Picks::Offsets(offsets), None) => {
                 let mut passed = 0;
                 for (view, &offset) in views.iter_mut().zip(offsets) {
                     at = (passed..offset).try_fold(at, |at, _| end_of_value(bytes, at))?;
@@ -50,8 +60,7 @@ impl TextBuffers {
         if checks_utf8 && !bytes[start..at].is_ascii() {
             views.iter().try_for_each(|&view| check_utf8(view, bytes))?;
         }
-        let long_bytes: usize =
-            views.iter().map(|&it| length(it) * usize::from(length(it) > LONGEST_INLINE)).sum();
+        let long_bytes = measure(views).0;
         let is_scattered = matches!(picks, Picks::Offsets(_));
         if long_bytes > 0 {
             self.0.push(
@@ -74,6 +83,15 @@ impl TextBuffers {
 #[inline(always)]
 fn length(view: u128) -> usize {
     view as u32 as usize
+}
+
+/// How far apart the first `count` of `values` are, if all are equally long, as most keys are. No
+/// value's place then waits for the length of the one before it.
+fn even_spacing(values: &[u8], count: usize) -> Option<usize> {
+    let length = values.first_chunk::<4>()?;
+    let spacing = 4 + u32::from_le_bytes(*length) as usize;
+    let mut all = values.get(..count.checked_mul(spacing)?)?.chunks_exact(spacing);
+    all.all(|value| value.first_chunk() == Some(length)).then_some(spacing)
 }
 
 /// The bytes of a string that is too long to be inside its view.
