@@ -5,9 +5,10 @@
 //! - While keys fit, the code is the [`Digit`]s of their columns side by side, and nothing else is
 //!   kept of a key. When a digit must widen, every code is rewritten, at most once for each bit.
 //! - After that, the code is the key's hash. Keys are then kept in [`KeyColumn`]s, and every row that
-//!   meets an old code is compared with its group's key, a column at a time.
+//!   meets an old code is compared with its group's key, a column at a time. Texts are
+//!   hashed, kept and compared as [`uuids`] for as long as all of them are such.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
@@ -15,8 +16,10 @@ use datafusion::common::Result;
 use super::digit::{Digit, Window};
 use super::key_column::KeyColumn;
 use super::table::Table;
+use crate::join::{Picker, as_uuids};
 use pivotwell_runtime::bits::zeroed;
 use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::uuids;
 
 const CODE_BITS: u32 = 63;
 /// A slot of the table has room for no more.
@@ -26,6 +29,8 @@ const MOST_GROUPS: usize = 1 << 30;
 pub(crate) struct Groups {
     types: Vec<DataType>,
     keys: Keys,
+    /// The columns of hashed keys that are held as UUIDs.
+    uuid_columns: Vec<usize>,
     /// Of each group.
     codes: Vec<u64>,
     table: Table,
@@ -85,7 +90,7 @@ impl Groups {
             self.table.find(&self.row_codes, &mut self.codes, found);
             return Ok(true);
         }
-        self.give_up_digits()?;
+        let keys = self.as_hashed(keys)?;
         hash_rows(&keys, rows, &mut self.row_codes)?;
         self.table.prepare(&self.codes, u64::BITS, rows);
         self.table.find(&self.row_codes, &mut self.codes, found);
@@ -120,13 +125,29 @@ impl Groups {
         Some(shift)
     }
 
+    /// `keys` in the form of the groups' own, which is changed if it must be.
+    fn as_hashed(&mut self, mut keys: Vec<ArrayRef>) -> Result<Vec<ArrayRef>> {
+        let was_hashed = matches!(self.keys, Keys::Hashed(_));
+        let is_candidate = |&at: &usize| match was_hashed {
+            true => self.uuid_columns.contains(&at),
+            false => self.types[at] == DataType::Utf8View,
+        };
+        let candidates = (0..keys.len()).filter(is_candidate);
+        let mut narrow =
+            Vec::from_iter(candidates.filter_map(|at| Some((at, as_uuids(&keys[at])?))));
+        if !was_hashed || narrow.len() < self.uuid_columns.len() {
+            let mut own = self.take_keys()?;
+            narrow.retain(|&(at, _)| as_uuids(&own[at]).map(|words| own[at] = words).is_some());
+            self.uuid_columns = narrow.iter().map(|column| column.0).collect();
+            self.hash_anew(own)?;
+        }
+        narrow.into_iter().for_each(|(at, words)| keys[at] = words);
+        Ok(keys)
+    }
+
     /// If two of the old groups have one hash, a later row of one may be led to the other. It is then
     /// found not to have that key, like any other.
-    fn give_up_digits(&mut self) -> Result<()> {
-        if matches!(self.keys, Keys::Hashed(_)) {
-            return Ok(());
-        }
-        let keys = self.take_keys()?;
+    fn hash_anew(&mut self, keys: Vec<ArrayRef>) -> Result<()> {
         hash_rows(&keys, self.len(), &mut self.codes)?;
         let all = Vec::from_iter(0..self.len() as u32);
         let columns = keys.into_iter().map(|key| {
@@ -162,7 +183,11 @@ impl Groups {
                 codes + 2 * digits.iter().map(Digit::bytes).sum::<usize>() + keys.max(table)
             }
             Keys::Hashed(columns) => {
-                codes + table + columns.iter().map(KeyColumn::bytes_needed).sum::<usize>()
+                // UUIDs are spelled when the keys are given out, and copied once more if one does not fit.
+                let texts = 2 * self.uuid_columns.len() * (size_of::<u128>() + uuids::TEXT_BYTES);
+                codes
+                    + table.max(self.len() * texts)
+                    + columns.iter().map(KeyColumn::bytes_needed).sum::<usize>()
             }
         }
     }
@@ -183,7 +208,14 @@ impl Groups {
         match std::mem::take(&mut self.keys) {
             Keys::Digits(digits) => digits.into_iter().map(decode).collect(),
             Keys::Hashed(columns) => {
-                Ok(columns.into_iter().map(|it| it.finish().slice(0, self.codes.len())).collect())
+                let (count, finish) = (self.codes.len(), KeyColumn::finish);
+                let mut keys =
+                    Vec::from_iter(columns.into_iter().map(|it| finish(it).slice(0, count)));
+                for &at in &self.uuid_columns {
+                    keys[at] =
+                        Picker::Run(0..count).pick_uuids(keys[at].as_primitive(), &self.types[at]);
+                }
+                Ok(keys)
             }
         }
     }

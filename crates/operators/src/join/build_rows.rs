@@ -22,7 +22,7 @@ use pivotwell_runtime::views::Views;
 use pivotwell_runtime::words::Words;
 
 use super::batches::{Widths, memory_of};
-use super::key_forms::{KeyForm, WordCodes, uuid_array};
+use super::key_forms::{KeyForm, WordCodes, as_uuids};
 use super::picker::Picker;
 
 /// No narrow value takes more once it is gathered, apart from the bytes of a long text.
@@ -210,7 +210,7 @@ impl ColumnBuilder {
                 self.has_many_words =
                     self.has_many_words || !self.words.try_push(&Views::new(array));
                 if self.has_many_words {
-                    return Some(uuid_array(uuids::words_of_all(array)?, array));
+                    return as_uuids(array);
                 }
                 Some(Arc::new(UInt8Array::new(
                     self.words.take_codes().into(),
@@ -231,8 +231,7 @@ fn concatenate(mut pieces: Vec<Column>, own: &DataType) -> Result<Column> {
         // The first UUIDs may have been few enough to be words.
         for piece in pieces.iter_mut().filter(|piece| piece.dictionary.is_some()) {
             let texts = piece.widened(own)?;
-            let values = uuids::words_of_all(&texts).map(|words| uuid_array(words, &texts));
-            *piece = Column { values: values.unwrap_or(texts), dictionary: None };
+            *piece = Column { values: as_uuids(&texts).unwrap_or(texts), dictionary: None };
         }
     }
     let types = pieces.iter().map(|piece| piece.values.data_type());

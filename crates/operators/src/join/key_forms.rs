@@ -31,8 +31,12 @@ impl KeyForm {
     }
 }
 
-/// The array that holds the `words` of `texts`.
-pub fn uuid_array(words: Vec<u128>, texts: &dyn Array) -> ArrayRef {
+/// `None` unless each of `texts` is a UUID or NULL.
+pub fn as_uuids(texts: &dyn Array) -> Option<ArrayRef> {
+    Some(uuid_array(uuids::words_of_all(texts)?, texts))
+}
+
+fn uuid_array(words: Vec<u128>, texts: &dyn Array) -> ArrayRef {
     let words: Vec<_> = words.into_iter().map(u128::cast_signed).collect();
     Arc::new(Decimal128Array::new(words.into(), texts.nulls().cloned()))
 }
