@@ -13,7 +13,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use pivotwell_runtime::batch::batch_of;
-use pivotwell_runtime::uuids::TEXT_BYTES;
+use pivotwell_runtime::uuids;
 use pivotwell_runtime::views::INLINE_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub(super) enum Storage {
         bytes: usize,
     },
     Strings,
+    /// Of the type `uuid`.
+    Uuids,
     Plain,
 }
 
@@ -44,6 +46,7 @@ impl Storage {
         match (flat, flat.primitive_width()) {
             (DataType::Boolean, _) => Self::Bits,
             (DataType::Utf8 | DataType::Binary, _) => Self::Strings,
+            _ if *flat == uuids::TYPE => Self::Uuids,
             // It may be less aligned than an integer of its size.
             (DataType::Interval(_), _) => Self::Plain,
             (DataType::Decimal128(..), Some(bytes)) | (_, Some(bytes @ ..=8)) => {
@@ -160,7 +163,10 @@ impl Packed {
                 Values::Texts(texts) => {
                     rows.len() * VIEW_BYTES + texts.span(&self.bytes, rows).len()
                 }
-                Values::Uuids(_) => rows.len() * (VIEW_BYTES + TEXT_BYTES),
+                Values::Uuids(_) if *self.schema.field(column).data_type() == uuids::TYPE => {
+                    rows.len() * UUID_BYTES
+                }
+                Values::Uuids(_) => rows.len() * (VIEW_BYTES + uuids::TEXT_BYTES),
                 Values::Words { longest: ..=INLINE_BYTES, .. } => rows.len() * VIEW_BYTES,
                 Values::Words { longest, .. } => rows.len() * (VIEW_BYTES + longest),
             },

@@ -12,12 +12,14 @@ use arrow::error::ArrowError;
 use pivotwell_runtime::batch::cast_strictly;
 use pivotwell_runtime::bits::fill_nulls;
 use pivotwell_runtime::narrow::try_extend;
+use pivotwell_runtime::uuids;
 
 use super::flat;
 use super::numbers::{Number, Numbers};
 use super::packed::{Codes, Column, Packed, Storage, Values};
 use super::strings::StringsBuilder;
 use super::texts::SPARE_BYTES;
+use super::uuids::{UUID_BYTES, Uuids};
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
@@ -38,6 +40,7 @@ struct ColumnPacker {
 enum Collected {
     Numbers(NumbersBuilder),
     Strings(Box<StringsBuilder>),
+    Uuids(Vec<u128>),
     /// Flat arrays, and their bytes.
     Plain(Vec<ArrayRef>, usize),
 }
@@ -128,6 +131,7 @@ impl ColumnPacker {
                 Collected::Numbers(NumbersBuilder::default())
             }
             Storage::Strings => Collected::Strings(Box::default()),
+            Storage::Uuids => Collected::Uuids(Vec::new()),
             Storage::Plain => Collected::Plain(Vec::new(), 0),
         };
         Self { values, valid: NullBufferBuilder::new(0) }
@@ -146,6 +150,9 @@ impl ColumnPacker {
                 return Ok(());
             }
             Collected::Numbers(numbers) => numbers.push(array, nulls),
+            Collected::Uuids(words) => {
+                words.extend(uuids::values_of(array).iter().map(|&it| u128::from_le_bytes(it)))
+            }
             Collected::Strings(strings) => {
                 strings.push(&cast_strictly(array, &flat::viewed(flat))?, &self.valid)?
             }
@@ -162,6 +169,7 @@ impl ColumnPacker {
         let (used, allocated) = match &self.values {
             Collected::Numbers(numbers) => numbers.bytes(),
             Collected::Strings(strings) => strings.bytes(),
+            Collected::Uuids(words) => (words.len() * UUID_BYTES, words.capacity() * UUID_BYTES),
             Collected::Plain(_, bytes) => (*bytes, *bytes),
         };
         (used + self.valid.len().div_ceil(8), allocated + self.valid.allocated_size())
@@ -178,6 +186,7 @@ impl ColumnPacker {
             }
             Collected::Numbers(numbers) => numbers.pack(order, out),
             Collected::Strings(strings) => strings.pack(order, out),
+            Collected::Uuids(words) => Values::Uuids(Uuids::pack(words, order, out)),
         };
         let valid = self.valid.finish().map(|valid| {
             let bits = valid.validity();

@@ -92,11 +92,7 @@ impl StringsBuilder {
                 let dictionary = dictionary.pack(&Vec::from_iter(0..count as u32), out);
                 Values::Words { codes, dictionary, count, longest }
             }
-            Form::Uuids => {
-                let uuids = Uuids::pack(&self.uuids, order, out);
-                self.uuids.clear();
-                Values::Uuids(uuids)
-            }
+            Form::Uuids => Values::Uuids(Uuids::pack(&mut self.uuids, order, out)),
             Form::Texts => Values::Texts(self.texts.pack(order, out)),
         }
     }

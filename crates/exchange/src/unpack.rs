@@ -158,6 +158,14 @@ fn numbers(pieces: &[Piece<'_>], flat: &DataType) -> Result<ArrayRef> {
             }
             bits.into()
         }
+        Storage::Uuids => {
+            let mut values = Vec::with_capacity(count_rows(pieces));
+            for piece in pieces {
+                let Spelling::Uuids(words) = Spelling::of(piece)? else { return Err(misfit()) };
+                values.extend(words.iter().map(|&word| u128::from_ne_bytes(word)));
+            }
+            values.into()
+        }
         Storage::Strings | Storage::Plain => return Err(misfit()),
     };
     let data = ArrayData::builder(flat.clone()).len(count_rows(pieces)).add_buffer(values);

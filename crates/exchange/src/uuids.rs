@@ -14,14 +14,15 @@ pub(super) struct Uuids {
 }
 
 impl Uuids {
-    /// Appends `words` to `out` in this `order`.
-    pub fn pack(words: &[u128], order: &[u32], out: &mut Vec<u8>) -> Self {
+    /// Appends `words` to `out` in this `order`, and forgets them.
+    pub fn pack(words: &mut Vec<u128>, order: &[u32], out: &mut Vec<u8>) -> Self {
         let start = out.len();
         out.reserve(order.len() * UUID_BYTES);
         for (at, &row) in order.iter().enumerate() {
             prefetch(words, order.get(at + AHEAD).map_or(0, |&later| later as usize));
             out.extend_from_slice(&words[row as usize].to_le_bytes());
         }
+        words.clear();
         Self { start }
     }
 

@@ -20,6 +20,7 @@ use datafusion::common::{Result, internal_err};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bits::fill_nulls;
+use crate::uuids;
 use crate::views::{INLINE_BYTES, Lengths, Views, image, pointee, word_at};
 
 /// Stands for NULL, in every type.
@@ -88,6 +89,9 @@ fn absorb_column(array: &dyn Array, out: &mut [u64]) -> Result<()> {
         Binary => absorb_bytes(array.as_binary::<i32>(), out),
         LargeBinary => absorb_bytes(array.as_binary::<i64>(), out),
         Utf8View | BinaryView => absorb_views(array, out),
+        FixedSizeBinary(16) => {
+            absorb_words(array, uuids::values_of(array).iter().map(|value| long_word(value)), out)
+        }
         FixedSizeBinary(_) => {
             let values = array.as_fixed_size_binary().iter();
             absorb_words(array, values.map(|value| value.map_or(NULL_WORD, bytes_word)), out)

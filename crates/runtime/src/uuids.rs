@@ -1,23 +1,37 @@
-//! Texts that are UUIDs, as words of 16 bytes in the place of 36 and a view.
+//! UUIDs as words of 128 bits. A value of [`TYPE`] is its own word. A text takes 16 bytes in the place
+//! of 36 and a view.
 //!
-//! Only the usual spelling counts, in lower case and with dashes, so a word gives back its very text.
+//! Of texts only the usual spelling counts, in lower case and with dashes, so a word gives back its very text.
 //! Words are equal just when their texts are, but are in another order.
 
 use std::hint::select_unpredictable;
+use std::sync::Arc;
 
-use arrow::array::{Array, BinaryViewArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray};
 use arrow::buffer::{Buffer, NullBuffer};
+use arrow::datatypes::DataType;
 
 use crate::simd::{uuid_text, uuid_word};
 use crate::views::{Views, either};
 
+/// SQL's `uuid`.
+pub const TYPE: DataType = DataType::FixedSizeBinary(16);
 pub const TEXT_BYTES: usize = 36;
 
 /// The word of every other text. Its own text does not count as a UUID.
 pub const NO_UUID: u128 = 0x243f_6a88_85a3_08d3_1319_8a2e_0370_7344;
 
-/// The word of each row of `array`, which is of a view type. That of a NULL is [`NO_UUID`].
+/// The values of an `array` of [`TYPE`].
+pub fn values_of(array: &dyn Array) -> &[[u8; 16]] {
+    &array.as_fixed_size_binary().value_data().as_chunks().0[..array.len()]
+}
+
+/// The word of each row of `array`, which is of [`TYPE`] or of a view type. A text that is NULL has
+/// [`NO_UUID`].
 pub fn words_of(array: &dyn Array) -> Vec<u128> {
+    if *array.data_type() == TYPE {
+        return values_of(array).iter().map(|&value| u128::from_ne_bytes(value)).collect();
+    }
     let Views { views, buffers } = Views::new(array);
     if buffers.is_empty() {
         return vec![NO_UUID; views.len()];
@@ -35,6 +49,9 @@ pub fn words_of(array: &dyn Array) -> Vec<u128> {
 
 /// The same, unless a row that is not NULL is no UUID.
 pub fn words_of_all(array: &dyn Array) -> Option<Vec<u128>> {
+    if *array.data_type() == TYPE {
+        return Some(words_of(array));
+    }
     let parse = |rows: &dyn Array| {
         let words = words_of(rows);
         let others = words.iter().filter(|&&word| word == NO_UUID).count();
@@ -62,7 +79,19 @@ pub fn append_views(words: impl Iterator<Item = u128>, views: &mut Vec<u128>, da
     *data = texts;
 }
 
-/// The texts of `words`, which are ASCII.
+/// The inverse of [`words_of_all`], for an array that was of the type `wanted`.
+pub fn array_of(words: Vec<u128>, nulls: Option<NullBuffer>, wanted: &DataType) -> ArrayRef {
+    match wanted {
+        DataType::FixedSizeBinary(_) => {
+            Arc::new(FixedSizeBinaryArray::new(16, words.into(), nulls))
+        }
+        // SAFETY: the texts are ASCII.
+        DataType::Utf8View => Arc::new(unsafe { spell(&words, nulls).to_string_view_unchecked() }),
+        _ => Arc::new(spell(&words, nulls)),
+    }
+}
+
+/// The texts of `words`.
 pub fn spell(words: &[u128], nulls: Option<NullBuffer>) -> BinaryViewArray {
     const MOST_IN_A_BUFFER: usize = 1 << 20;
     let (mut views, mut buffers) = (Vec::with_capacity(words.len()), Vec::<Buffer>::new());

@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use pivotwell_protocol::{BUCKETS, bucket_of};
 use pivotwell_runtime::hash::hash_rows;
 use pivotwell_runtime::simd::uuid_text;
+use pivotwell_runtime::uuids;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use super::*;
 use crate::compact_bytes;
 
-const TYPES: [DataType; 13] = [
+const TYPES: [DataType; 14] = [
     DataType::Boolean,
     DataType::Int8,
     DataType::UInt16,
@@ -31,6 +32,7 @@ const TYPES: [DataType; 13] = [
     DataType::Utf8,
     DataType::BinaryView,
     DataType::LargeUtf8,
+    uuids::TYPE,
 ];
 
 fn pick<T: Copy>(random: &mut ChaCha8Rng, among: &[T]) -> T {
@@ -44,13 +46,13 @@ fn draw_numbers(random: &mut ChaCha8Rng, rows: usize) -> Vec<i64> {
     (0..rows).map(draw).map(|it| it.wrapping_add(base)).collect()
 }
 
-/// `uuids` is the chance that nearly all are UUIDs.
-fn draw_texts(random: &mut ChaCha8Rng, rows: usize, uuids: f64) -> ArrayRef {
+/// `of_uuids` is the chance that nearly all are UUIDs.
+fn draw_texts(random: &mut ChaCha8Rng, rows: usize, of_uuids: f64) -> ArrayRef {
     let count = pick(random, &[1, 5, 256, 257, rows]);
     let (least, most) = pick(random, &[(0, 6), (12, 13), (16, 17), (0, 40), (36, 36), (30, 70)]);
     let letters = pick(random, &[['a', 'b', '\0'], ['a', 'b', 'ł']]);
     let uuid_share =
-        if random.random_bool(uuids) { pick(random, &[1.0, 1.0, 1.0, 0.999]) } else { 0.0 };
+        if random.random_bool(of_uuids) { pick(random, &[1.0, 1.0, 1.0, 0.999]) } else { 0.0 };
     let mut word = |_| -> String {
         if random.random_bool(uuid_share) {
             return String::from_utf8_lossy(&uuid_text(random.random())).into();
@@ -76,6 +78,11 @@ fn draw_column(random: &mut ChaCha8Rng, data_type: &DataType, rows: usize) -> Ar
             let shifted = |(row, it)| i128::from(it) << if row == wide_row { 40 } else { 0 };
             Arc::new(Decimal128Array::from_iter_values(numbers.enumerate().map(shifted)))
         }
+        DataType::FixedSizeBinary(_) => uuids::array_of(
+            numbers.map(|it| (it as u128).rotate_left(40)).collect(),
+            None,
+            data_type,
+        ),
         number if number.is_primitive() => Arc::new(Int64Array::from_iter_values(numbers)),
         DataType::Utf8View => draw_texts(random, rows, 0.7),
         _ => draw_texts(random, rows, 0.15),
@@ -112,7 +119,7 @@ fn write_outputs(random: &mut ChaCha8Rng, cluster: &mut Cluster, key: u32) -> Re
 
 #[test]
 fn rows_of_random_encodings_come_back_from_their_own_buckets() {
-    for seed in 0..78 {
+    for seed in 0..84 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut cluster = Cluster::new(2, pick(random, &[IN_MEMORY, IN_MEMORY, ON_DISK]));
         let key = 1 + seed as usize % TYPES.len();

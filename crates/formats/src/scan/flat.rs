@@ -199,6 +199,11 @@ fn plain_form(chunk: &ColumnChunkMetaData, data_type: &DataType) -> Option<Plain
             width @ 1..=16 => Plain::BigEndian(data_type.clone(), width as usize),
             _ => return None,
         },
+        (Type::FIXED_LEN_BYTE_ARRAY, FixedSizeBinary(16))
+            if chunk.column_descr().type_length() == 16 =>
+        {
+            Plain::Native(data_type.clone())
+        }
         (Type::BYTE_ARRAY, Utf8View) => Plain::Bytes { is_text: true, checks_utf8: true },
         (Type::BYTE_ARRAY, BinaryView) => Plain::Bytes { is_text: false, checks_utf8: false },
         _ => return None,

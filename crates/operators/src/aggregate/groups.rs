@@ -10,13 +10,13 @@
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType};
 use datafusion::common::Result;
 
 use super::digit::{Digit, Window};
 use super::key_column::KeyColumn;
 use super::table::Table;
-use crate::join::{Picker, as_uuids};
+use crate::join::{Picker, as_uuids, uuid_words};
 use pivotwell_runtime::bits::zeroed;
 use pivotwell_runtime::hash::hash_rows;
 use pivotwell_runtime::uuids;
@@ -50,9 +50,13 @@ impl Default for Keys {
     }
 }
 
-/// A boolean is grouped as a byte.
+/// A boolean is grouped as a byte, and a `uuid` as a number.
 fn held_as(data_type: &DataType) -> &DataType {
-    if data_type == &DataType::Boolean { &DataType::UInt8 } else { data_type }
+    match data_type {
+        DataType::Boolean => &DataType::UInt8,
+        own if *own == uuids::TYPE => const { &Decimal128Type::DEFAULT_TYPE },
+        own => own,
+    }
 }
 
 impl Groups {
@@ -82,6 +86,7 @@ impl Groups {
         }
         let held = |key: &ArrayRef| match held_as(key.data_type()) {
             own if own == key.data_type() => Ok(key.clone()),
+            _ if *key.data_type() == uuids::TYPE => Ok(uuid_words(key)),
             other => cast(key, other),
         };
         let keys = keys.iter().map(held).collect::<Result<Vec<_>, _>>()?;
@@ -194,7 +199,11 @@ impl Groups {
 
     pub fn into_keys(mut self) -> Result<Vec<ArrayRef>> {
         let keys = self.take_keys()?.into_iter().zip(&self.types);
-        keys.map(|(key, data_type)| Ok(cast(&key, data_type)?)).collect()
+        let restore = |(key, own): (ArrayRef, &DataType)| match *own == uuids::TYPE {
+            true => Ok(Picker::Run(0..key.len()).pick_uuids(key.as_primitive(), own)),
+            false => Ok(cast(&key, own)?),
+        };
+        keys.map(restore).collect()
     }
 
     fn take_keys(&mut self) -> Result<Vec<ArrayRef>> {

@@ -194,3 +194,38 @@ async fn a_hot_key_among_unique_ones_is_still_merged() {
     let states = aggregated(&batches, (&["long"], &[]), &steps, accelerated, 1 << 40).await;
     assert!((360_001..=360_050).contains(&states.len()));
 }
+
+#[tokio::test]
+async fn uuids_are_grouped_rightly_also_when_another_text_comes_late() {
+    use pivotwell_runtime::uuids;
+
+    for seed in 0..60 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let span = [3, 900, 5000][seed as usize % 3];
+        let batch = |_| {
+            let mut draw = |_| random.random_bool(0.9).then(|| random.random_range(0..span));
+            let numbers = Int64Array::from_iter((0..700).map(&mut draw));
+            let word = |n: Option<i64>| (n.unwrap_or(0) as u128 + 2).wrapping_mul(uuids::NO_UUID);
+            let [own, text] = [uuids::TYPE, DataType::Utf8View].map(|it| {
+                uuids::array_of(
+                    numbers.iter().map(word).collect(),
+                    arrow::array::Array::nulls(&numbers).cloned(),
+                    &it,
+                )
+            });
+            let mut spoil = || {
+                let odd_row = random.random_range(0..700 * 10);
+                let texts = text.as_string_view().iter().enumerate();
+                let texts = texts.map(|(row, it)| if row == odd_row { Some("") } else { it });
+                Arc::new(StringViewArray::from_iter(texts)) as ArrayRef
+            };
+            let columns =
+                [("text", spoil()), ("other", spoil()), ("uuid", own), ("long", Arc::new(numbers))];
+            RecordBatch::try_from_iter_with_nullable(columns.map(|it| (it.0, it.1, true))).unwrap()
+        };
+        let batches = Vec::from_iter((0..10).map(batch));
+        for keys in [&["text"][..], &["uuid"], &["other", "uuid", "text"]] {
+            assert!(agrees(&batches, (keys, &[]), 1 << 40).await, "seed {seed}: {keys:?}");
+        }
+    }
+}

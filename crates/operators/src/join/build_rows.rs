@@ -217,6 +217,8 @@ impl ColumnBuilder {
                     array.nulls().cloned(),
                 )))
             }
+            // It is no narrower, but is then compared as a number.
+            own if *own == uuids::TYPE => as_uuids(array),
             DataType::Int64 => truncate::<Int32Type>(array, |value| value as i32),
             DataType::Decimal128(..) => truncate::<Int32Type>(array, |value| value as i32)
                 .or_else(|| truncate::<Int64Type>(array, |value| value as i64)),

@@ -1,6 +1,6 @@
-//! The narrow forms in which a table holds and compares texts that are its keys.
+//! The narrow forms in which a table holds and compares the texts and UUIDs that are its keys.
 //!
-//! A probe's texts are put into the same form. One that does not fit equals no key of the table, and
+//! A probe's keys are put into the same form. One that does not fit equals no key of the table, and
 //! gets a value that none has.
 
 use std::hint::select_unpredictable;
@@ -26,12 +26,17 @@ impl KeyForm {
             Self::Codes(words) => {
                 Arc::new(Int32Array::new(words.of(keys).into(), keys.nulls().cloned()))
             }
-            Self::Uuids => uuid_array(uuids::words_of(keys), keys),
+            Self::Uuids => uuid_words(keys),
         }
     }
 }
 
-/// `None` unless each of `texts` is a UUID or NULL.
+/// [`uuids::words_of`], as an array.
+pub fn uuid_words(values: &dyn Array) -> ArrayRef {
+    uuid_array(uuids::words_of(values), values)
+}
+
+/// The same, but `None` unless each of `texts` is a UUID or NULL.
 pub fn as_uuids(texts: &dyn Array) -> Option<ArrayRef> {
     Some(uuid_array(uuids::words_of_all(texts)?, texts))
 }

@@ -45,7 +45,7 @@ pub use batches::{Coalescer, compact, widest_row};
 pub use crew::Crew;
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
 pub use in_place::InPlaceJoinExec;
-pub(crate) use key_forms::as_uuids;
+pub(crate) use key_forms::{as_uuids, uuid_words};
 pub use multiway::{Chain, MultiwayExec};
 pub use packing::integer_range;
 pub use picker::Picker;

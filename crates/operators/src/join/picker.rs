@@ -76,6 +76,10 @@ impl<'a> Picker<'a> {
             }
             (_, Some(16)) if own.is_decimal() => return self.pick_as::<i128, i128>(column, own),
             _ if *own == DataType::Utf8View => return Ok(self.pick_views(column.as_string_view())),
+            _ if *own == uuids::TYPE => {
+                let picked = self.values(uuids::values_of(column), u128::from_ne_bytes);
+                return Ok(uuids::array_of(picked, self.nulls(column.nulls()), own));
+            }
             _ if let Some(coded) = column.as_dictionary_opt::<UInt32Type>() => {
                 let codes = self.pick(&(Arc::new(coded.keys().clone()) as ArrayRef))?;
                 let (codes, values) = (codes.as_primitive().clone(), coded.values().clone());
@@ -131,15 +135,10 @@ impl<'a> Picker<'a> {
         }
     }
 
-    /// Picks from the `words` of UUIDs, and spells them in the view type `wanted`.
+    /// Picks from the `words` of UUIDs, into an array of the type `wanted`.
     pub fn pick_uuids(&self, words: &Decimal128Array, wanted: &DataType) -> ArrayRef {
         let picked = self.values(words.values(), i128::cast_unsigned);
-        let texts = uuids::spell(&picked, self.nulls(words.nulls()));
-        match wanted {
-            // SAFETY: UUIDs are ASCII.
-            DataType::Utf8View => Arc::new(unsafe { texts.to_string_view_unchecked() }),
-            _ => Arc::new(texts),
-        }
+        uuids::array_of(picked, self.nulls(words.nulls()), wanted)
     }
 
     fn spell<T: ByteViewType>(
@@ -155,7 +154,7 @@ impl<'a> Picker<'a> {
         Arc::new(unsafe { GenericByteViewArray::<T>::new_unchecked(views.into(), buffers, nulls) })
     }
 
-    fn values<T: ArrowNativeType, U: Clone>(&self, all: &[T], convert: impl Fn(T) -> U) -> Vec<U> {
+    fn values<T: Copy + Default, U: Clone>(&self, all: &[T], convert: impl Fn(T) -> U) -> Vec<U> {
         match self {
             Self::Nulls(count) => vec![convert(T::default()); *count],
             Self::Run(rows) => all[rows.clone()].iter().map(|&value| convert(value)).collect(),

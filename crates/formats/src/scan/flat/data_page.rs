@@ -76,7 +76,10 @@ impl DataPage {
                 let width = bytes.try_get_u8().unwrap_or(0);
                 Body::Coded(Hybrid::new(bytes, width)?)
             }
-            (other, Plain::Native(DataType::Float32 | DataType::Float64)) => {
+            (
+                other,
+                Plain::Native(DataType::Float32 | DataType::Float64 | DataType::FixedSizeBinary(_)),
+            ) => {
                 return Err(omitted(other));
             }
             (Encoding::DELTA_BINARY_PACKED, Plain::Native(_) | Plain::SmallInteger) => {

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    BinaryArray, Date32Array, Decimal128Array, Float64Array, Int16Array, Int32Array, Int64Array,
-    RecordBatch, StringArray, UInt32Array,
+    BinaryArray, Date32Array, Decimal128Array, FixedSizeBinaryArray, Float64Array, Int16Array,
+    Int32Array, Int64Array, RecordBatch, StringArray, UInt32Array,
 };
 use arrow::compute::{cast, take};
 use bytes::Bytes;
@@ -32,6 +32,7 @@ fn random_file(random: &mut ChaCha8Rng) -> (RecordBatch, Bytes, ArrowReaderMetad
     // Differences of every width, and ones that wrap around.
     let shift = random.random_range(0..64);
     let spread = |n: i64| n.wrapping_mul(0x2545_f491_4f6c_dd1d) >> shift;
+    let uuid = |n: i64| (i128::from(spread(n)) << 40).to_be_bytes();
     let decimals = |precision| {
         let values = Decimal128Array::from_iter(all().map(|n| n.map(i128::from)));
         Arc::new(values.with_precision_and_scale(precision, 2).unwrap()) as ArrayRef
@@ -49,6 +50,14 @@ fn random_file(random: &mut ChaCha8Rng) -> (RecordBatch, Bytes, ArrowReaderMetad
         Arc::new(Int16Array::from_iter(all().map(|n| n.map(|n| n as i16)))),
         Arc::new(Int64Array::from_iter(all().map(|n| n.map(spread)))),
         Arc::new(Int32Array::from_iter(all().map(|n| n.map(|n| spread(n) as i32)))),
+        Arc::new(
+            FixedSizeBinaryArray::try_from_sparse_iter_with_size(all().map(|n| n.map(uuid)), 16)
+                .unwrap(),
+        ),
+        // Nearly all are equally long.
+        Arc::new(StringArray::from_iter(
+            all().map(|n| n.map(|n| format!("{:020}{}", n, ["", "x"][usize::from(n % 499 == 7)]))),
+        )),
     ];
     let batch = RecordBatch::try_from_iter(('a'..).map(String::from).zip(columns)).unwrap();
     let codecs = [Compression::SNAPPY, Compression::UNCOMPRESSED, Compression::LZ4_RAW];

@@ -42,6 +42,7 @@ impl Plain {
     /// Of a value while it is collected.
     fn width(&self) -> usize {
         match self {
+            Self::Native(DataType::FixedSizeBinary(width)) => *width as usize,
             Self::Native(data_type) => data_type.primitive_width().unwrap_or(0),
             Self::SmallInteger | Self::Bit => size_of::<u32>(),
             Self::BigEndian(..) | Self::Bytes { .. } => size_of::<u128>(),
@@ -232,7 +233,11 @@ impl Values {
             }
             (_, Picks::Run { skip, .. }) => dense.extend_from_slice(&bytes[skip * width..]),
             (_, Picks::Offsets(offsets)) => {
-                let gather = if width == 4 { gather::<4> } else { gather::<8> };
+                let gather = match width {
+                    4 => gather::<4>,
+                    8 => gather::<8>,
+                    _ => gather::<16>,
+                };
                 gather(bytes, offsets, grow(dense, most, offsets.len() * width));
             }
         }

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng as Rng;
 
 use super::*;
 use pivotwell_runtime::hash::absorb;
+use pivotwell_runtime::uuids;
 
 const MARK: ColumnId = ColumnId(99);
 
@@ -37,7 +38,7 @@ const BUILD: u32 = 10;
 type Values = Vec<Option<i64>>;
 
 /// Ways to write small numbers as keys, so that keys are equal just when the numbers are.
-const ENCODINGS: [fn(&Values) -> ArrayRef; 17] = [
+const ENCODINGS: [fn(&Values) -> ArrayRef; 18] = [
     |values| integers(values, |it| it - 3),
     |values| integers(values, |it| it * 20_000),
     |values| integers(values, |it| it << 40),
@@ -47,6 +48,10 @@ const ENCODINGS: [fn(&Values) -> ArrayRef; 17] = [
     |values| retyped(integers(values, |it| it * 7), DataType::UInt32),
     |values| retyped(integers(values, |it| it << 50), DataType::Decimal128(38, 18)),
     |values| retyped(integers(values, |it| -it), DataType::Decimal128(15, 2)),
+    |values| {
+        let words = values.iter().map(|it| (it.unwrap_or(0) as u128).wrapping_mul(uuids::NO_UUID));
+        uuids::array_of(words.collect(), integers(values, |it| it).nulls().cloned(), &uuids::TYPE)
+    },
     texts,
     |values| retyped(texts(values), DataType::Utf8),
     |values| retyped(texts(values), DataType::BinaryView),
