@@ -176,13 +176,13 @@ pub fn copy_strings<T: ByteViewType>(array: &GenericByteViewArray<T>) -> Generic
     unsafe { GenericByteViewArray::new_unchecked(views.into(), buffers, array.nulls().cloned()) }
 }
 
-/// It needs at least one buffer.
+/// Fetches both ends of the string's blocks of 32 bytes. It needs at least one buffer.
 #[inline(always)]
 fn prefetch_string(view: u128, buffers: &[Buffer]) {
     let is_long = view as u32 > MAX_INLINE_VIEW_LEN;
     let [buffer, offset] = place(view).map(|it| select_unpredictable(is_long, it, 0));
     prefetch(&buffers[buffer], offset);
-    prefetch(&buffers[buffer], offset + view as u32 as usize);
+    prefetch(&buffers[buffer], offset + ((view as u32).saturating_sub(1) | 31) as usize);
 }
 
 /// Whether each string of `left` is that of `right`, whose bytes are fetched ahead of their use.
@@ -211,7 +211,10 @@ fn equal_in_blocks<const BLOCKS: usize>(left: &Views, right: &Views) -> Vec<bool
             other.as_chunks().0.first_chunk::<BLOCKS>(),
         ) {
             (Some(own), Some(other)) if length as usize <= 32 * BLOCKS => {
-                let same = |it: usize| u64::from(same_bytes(&own[it], &other[it])) << (32 * it);
+                // A block beyond the string is not read, since it has not been prefetched.
+                let block = |it: usize| select_unpredictable(32 * it < length as usize, it, 0);
+                let same =
+                    |it| u64::from(same_bytes(&own[block(it)], &other[block(it)])) << (32 * it);
                 have_same_head & ((0..BLOCKS).map(same).sum::<u64>().trailing_ones() >= length)
             }
             _ => have_same_head && own[..length as usize] == other[..length as usize],
