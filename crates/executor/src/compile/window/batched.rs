@@ -7,6 +7,7 @@
 mod calls;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 use std::fmt;
 use std::sync::Arc;

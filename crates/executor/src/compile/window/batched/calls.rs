@@ -1,31 +1,25 @@
 //! The results of one call for a batch of whole partitions.
 //!
-//! A call that picks a row gathers it. An aggregate treats each distinct frame as a group, as long as
-//! the frames are not many times the rows. Any other call is left to DataFusion, a partition at a time.
+//! A call that picks a row gathers it. An aggregate has the [`totals`] of its frames. Any other call
+//! is left to DataFusion, a partition at a time.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Scalar, UInt64Array};
+use arrow::array::{ArrayRef, BooleanArray, Scalar, UInt64Array};
 use arrow::compute::concat;
 use arrow::compute::kernels::zip::zip;
-use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::memory_pool::MemoryReservation;
-use datafusion::logical_expr::{EmitTo, WindowFrameBound, WindowFrameUnits};
-use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
+use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
 use itertools::Itertools;
 use pivotwell_exchange::retyped;
 use pivotwell_operators::join::{NO_ROW, Picker};
 use pivotwell_operators::partition_sort::SortedPartitions;
 use pivotwell_runtime::bits::where_true;
 
+use super::totals;
 use crate::compile::window::{Call, without_views};
-
-/// With more rows in frames for each row, adding and taking out one at a time is faster.
-const MOST_MEMBERS_A_ROW: usize = 24;
-const MEMBERS_AT_A_TIME: usize = 8192;
 
 /// Whether no result is larger than one of its arguments, or than a number.
 pub(super) fn is_bounded(call: &Call) -> bool {
@@ -132,48 +126,8 @@ fn frames(call: &Call, sorted: &SortedPartitions) -> Option<Vec<Range<u32>>> {
 }
 
 fn aggregate(call: &Call, sorted: &SortedPartitions) -> Result<Option<ArrayRef>> {
-    let (Some(function), Some(mut frames)) = (groupable(call), frames(call, sorted)) else {
-        return Ok(None);
-    };
-    let mut frame_of_row = vec![0; frames.len()];
-    for row in 1..frames.len() {
-        frame_of_row[row] = frame_of_row[row - 1] + u32::from(frames[row] != frames[row - 1]);
+    match frames(call, sorted) {
+        Some(frames) => totals::of_frames(call, &sorted.rows, frames),
+        None => Ok(None),
     }
-    frames.dedup();
-    if frames.iter().map(Range::len).sum::<usize>() > MOST_MEMBERS_A_ROW * frame_of_row.len() {
-        return Ok(None);
-    }
-    let rows = &sorted.rows;
-    let arguments = call.expr.evaluate_args(rows)?;
-    let filter = call.filter.as_ref().map(|it| it.evaluate(rows)?.into_array(rows.num_rows()));
-    let filter = filter.transpose()?;
-    if filter.as_ref().is_some_and(|it| *it.data_type() != DataType::Boolean) {
-        return Ok(None);
-    }
-    let mut accumulator = function.create_groups_accumulator()?;
-    let (mut members, mut groups) = (Vec::new(), Vec::new());
-    for (group, frame) in frames.iter().enumerate() {
-        members.extend(frame.clone());
-        groups.resize(members.len(), group);
-        if members.len() >= MEMBERS_AT_A_TIME || group + 1 == frames.len() {
-            let picker = Picker::new(&members, members.len());
-            let values: Vec<_> = arguments.iter().map(|it| picker.pick(it)).try_collect()?;
-            let filter = filter.as_ref().map(|it| picker.pick(it)).transpose()?;
-            let filter = filter.as_ref().map(AsArray::as_boolean);
-            accumulator.update_batch(&values, &groups, filter, frames.len())?;
-            members.clear();
-            groups.clear();
-        }
-    }
-    let results = accumulator.evaluate(EmitTo::All)?;
-    Picker::new(&frame_of_row, frame_of_row.len()).pick(&results).map(Some)
-}
-
-fn groupable(call: &Call) -> Option<&AggregateFunctionExpr> {
-    let expr = call.expr.as_any();
-    let plain = expr.downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
-    let function =
-        plain.or(expr.downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr))?;
-    let is_plain = !function.is_distinct() && function.order_bys().is_empty();
-    (is_plain && function.groups_accumulator_supported()).then_some(function)
 }

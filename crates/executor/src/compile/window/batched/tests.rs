@@ -43,7 +43,7 @@ impl Dice {
 fn columns(dice: &mut Dice) -> Vec<ArrayRef> {
     let text =
         |it: Option<i32>| it.map(|it| format!("{}{it}", "a long text ".repeat(it as usize % 3)));
-    let partitions = dice.one_of(&[20, 400, 4000]);
+    let partitions = dice.one_of(&[3, 20, 400, 4000]);
     vec![
         Arc::new(Int32Array::from_iter_values(0..ROWS as i32)),
         Arc::new(dice.values(partitions).collect::<Int32Array>()),
@@ -106,7 +106,7 @@ fn call(dice: &mut Dice, has_ties: bool, registry: &dyn FunctionRegistry) -> Win
 #[tokio::test]
 async fn random_windows_have_the_rows_of_the_general_plan() {
     let context = pivotwell_dialect::session_state().task_ctx();
-    for seed in 0..60 {
+    for seed in 0..90 {
         let (dice, mut program) = (&mut Dice(seed), Program::default());
         let columns = columns(dice);
         let ids = columns
