@@ -35,7 +35,9 @@ impl Dice {
     }
 
     fn values(&mut self, bound: u64) -> impl Iterator<Item = Option<i32>> {
-        (0..ROWS).map(move |_| Some(self.below(bound) as i32 - 3).filter(|_| self.below(8) > 0))
+        let nulls = self.below(2);
+        (0..ROWS)
+            .map(move |_| Some(self.below(bound) as i32 - 3).filter(|_| self.below(8) >= nulls))
     }
 }
 
@@ -86,6 +88,8 @@ fn call(dice: &mut Dice, has_ties: bool, registry: &dyn FunctionRegistry) -> Win
         ("max", vec![value.clone()]),
         ("sum", vec![number]),
         ("avg", vec![col("c5")]),
+        ("bit_xor", vec![col("c3")]),
+        ("min", vec![col("c3").lt(lit(5))]),
         ("row_number", vec![]),
         ("lag", vec![value.clone()]),
         ("lead", vec![value.clone(), offset.clone()]),
@@ -93,7 +97,7 @@ fn call(dice: &mut Dice, has_ties: bool, registry: &dyn FunctionRegistry) -> Win
         ("first_value", vec![value.clone()]),
         ("last_value", vec![value]),
     ];
-    let (name, arguments) = dice.one_of(if has_ties { &calls[..8] } else { &calls });
+    let (name, arguments) = dice.one_of(if has_ties { &calls[..10] } else { &calls });
     let function = registry.udwf(name).map(WindowFunctionDefinition::from);
     let is_aggregate = function.is_err();
     let function = function.unwrap_or_else(|_| registry.udaf(name).unwrap().into());
@@ -106,7 +110,7 @@ fn call(dice: &mut Dice, has_ties: bool, registry: &dyn FunctionRegistry) -> Win
 #[tokio::test]
 async fn random_windows_have_the_rows_of_the_general_plan() {
     let context = pivotwell_dialect::session_state().task_ctx();
-    for seed in 0..90 {
+    for seed in 0..120 {
         let (dice, mut program) = (&mut Dice(seed), Program::default());
         let columns = columns(dice);
         let ids = columns

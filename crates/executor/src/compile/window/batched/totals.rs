@@ -25,6 +25,7 @@ const MOST_MEMBERS_A_ROW: usize = 24;
 const MEMBERS_AT_A_TIME: usize = 8192;
 
 type Frame = Range<u32>;
+type Totals = Box<dyn GroupsAccumulator>;
 
 /// The result for each of `frames`, unless DataFusion must find it.
 pub(super) fn of_frames(
@@ -43,8 +44,10 @@ pub(super) fn of_frames(
     if filter.as_ref().is_some_and(|it| *it.data_type() != DataType::Boolean) {
         return Ok(None);
     }
-    let terms = Terms::Rows { arguments: call.expr.evaluate_args(rows)?, filter };
-    let results = terms.totals(function, &frames, takes_blocks)?.evaluate(EmitTo::All)?;
+    let arguments = call.expr.evaluate_args(rows)?;
+    let begin = |count| empty_groups(function, &arguments, count);
+    let terms = Terms::Rows { arguments: arguments.clone(), filter };
+    let results = terms.totals(&begin, &frames, takes_blocks)?.evaluate(EmitTo::All)?;
     Picker::new(&frame_of_row, frame_of_row.len()).pick(&results).map(Some)
 }
 
@@ -53,8 +56,22 @@ fn groupable(call: &Call) -> Option<&AggregateFunctionExpr> {
     let plain = expr.downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
     let function =
         plain.or(expr.downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr))?;
-    let is_plain = !function.is_distinct() && function.order_bys().is_empty();
+    let has_arguments = !function.expressions().is_empty();
+    let is_plain = has_arguments && !function.is_distinct() && function.order_bys().is_empty();
     (is_plain && function.groups_accumulator_supported()).then_some(function)
+}
+
+/// DataFusion's accumulators take every group to have a value until they have met a NULL or a filter.
+/// A frame can be empty, so they are shown a filter first.
+fn empty_groups(
+    function: &AggregateFunctionExpr,
+    arguments: &[ArrayRef],
+    count: usize,
+) -> Result<Totals> {
+    let mut totals = function.create_groups_accumulator()?;
+    let row = arguments.iter().map(|argument| argument.slice(0, 1)).collect_vec();
+    totals.update_batch(&row, &[0], Some(&vec![false].into()), count)?;
+    Ok(totals)
 }
 
 /// Whether its states are small, and merging them rounds nothing.
@@ -91,19 +108,19 @@ impl Terms {
         columns
     }
 
-    /// An accumulator that has a group for each of `frames`.
+    /// An accumulator that has a group for each of `frames`. `begin` makes one of so many empty groups.
     fn totals(
         &self,
-        function: &AggregateFunctionExpr,
+        begin: &dyn Fn(usize) -> Result<Totals>,
         frames: &[Frame],
         takes_blocks: bool,
-    ) -> Result<Box<dyn GroupsAccumulator>> {
-        let (mut totals, count) = (function.create_groups_accumulator()?, self.columns()[0].len());
+    ) -> Result<Totals> {
+        let (mut totals, count) = (begin(frames.len())?, self.columns()[0].len());
         if !takes_blocks || members(frames) <= FEW_MEMBERS_A_ROW * count.max(frames.len()) {
             self.add(&mut *totals, frames.iter().cloned())?;
             return Ok(totals);
         }
-        let mut blocks = function.create_groups_accumulator()?;
+        let mut blocks = begin(count / BLOCK as usize)?;
         self.add(&mut *blocks, (0..count as u32 / BLOCK).map(|at| at * BLOCK..(at + 1) * BLOCK))?;
         let blocks = Self::States(blocks.state(EmitTo::All)?);
 
@@ -113,7 +130,7 @@ impl Terms {
         };
         let in_blocks = frames.iter().map(middle).map(|it| it.start / BLOCK..it.end / BLOCK);
         let (middles, middle_of_frame) = distinct(in_blocks.collect());
-        let middles = Self::States(blocks.totals(function, &middles, true)?.state(EmitTo::All)?);
+        let middles = Self::States(blocks.totals(begin, &middles, true)?.state(EmitTo::All)?);
 
         self.add(&mut *totals, frames.iter().map(|frame| frame.start..middle(frame).start))?;
         middles.add(&mut *totals, middle_of_frame.iter().map(|&at| at..at + 1))?;
