@@ -20,3 +20,11 @@ bare `SEMI` and `ANTI JOIN`, `printf` and `yearweek`. We added none of them, sin
 
 `tests/tools` runs dbt, psqlODBC, ibis, pgcli, ADBC's driver for PostgreSQL, node-postgres and pgx as real programs. dbt is 1.11, since the
 newest release downloads from GitHub while it is installed. DBeaver, Metabase, Grafana and Npgsql were not run. `catalog_queries.sql` has queries of the kinds that they send, written from memory.
+
+## `CHECK` and materialized views
+
+- **A check wraps one of the written values.** As a filter it could be moved below a join, and fail for a row that is never written.
+  It is kept as SQL, and a renamed column is renamed in that text. A table with checks gathers no inserts.
+- **A materialized view is a table and a hidden view**, linked in the directory. So its query follows renames and has its owner's rights as any view's does,
+  and its rows are stored, granted and backed up as any table's are. `REFRESH` is a refill, like `TRUNCATE`.
+- **`CASCADE` spares another user's materialized view.** It has data of its own, which a view has not.

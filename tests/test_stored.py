@@ -99,7 +99,6 @@ def test_values_are_converted_as_postgresql_assigns_them(db):
         ("CREATE OR REPLACE TABLE t AS SELECT 1 / (value - 9) FROM generate_series(1, 9)", "22012"),
         ("CREATE TABLE u WITH (copies = 0) AS SELECT 1", "22023"),
         ("CREATE TABLE u WITH (copies = 5) AS SELECT 1", "53000"),
-        ("CREATE TABLE u (x INT CHECK (x > 0))", "0A000"),
         ("CREATE TABLE u (x INT) PARTITION BY RANGE (x)", "0A000"),
         ("CREATE TABLE u AS SELECT 1 AS x, 2 AS x", "42701"),
         ("CREATE TABLE u AS SELECT * FROM freight('parcels', 1)", "22023"),

@@ -9,7 +9,8 @@ __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
 @known_issue("it does not find a key that was added later", fails_with="42704")
 def test_on_constraint_takes_the_name_of_an_added_key(agree):
     agree("""CREATE TABLE keyed (a int); ALTER TABLE keyed ADD CONSTRAINT once UNIQUE (a);
-        INSERT INTO keyed VALUES (1), (1) ON CONFLICT ON CONSTRAINT once DO NOTHING; TABLE keyed""")
+        INSERT INTO keyed VALUES (1), (1) ON CONFLICT ON CONSTRAINT once DO NOTHING;
+        SELECT * FROM keyed""")
 
 
 @known_issue("a NULL that is computed once spares the other side", fails_with="AssertionError")

@@ -38,10 +38,12 @@ def run(cluster, ann, tmp_path):
 def test_a_dbt_project_is_built_twice(run, ann, tmp_path):
     shutil.copytree(HERE / "dbt", tmp_path, dirs_exist_ok=True)
     dbt, later = install.python_programs() / "dbt", "{factor: 2, last: 3}"
-    assert "PASS=11 " in run(dbt, "build", "--vars", "{factor: 1, last: 2}")
-    assert "PASS=11 " in run(dbt, "build", "--vars", later)
+    assert "PASS=15 " in run(dbt, "build", "--vars", "{factor: 1, last: 2}")
+    assert "PASS=15 " in run(dbt, "build", "--vars", later)
     assert ann("SELECT * FROM by_depot ORDER BY 1") == [("Köln", 2, 5), ("Oslo, N", 1, 8)]
     assert ann("SELECT * FROM heavy ORDER BY 1") == [(1, "Köln"), (2, "Oslo, N")]
+    assert ann("SELECT * FROM weights") == [(13,)] and len(ann("SELECT * FROM totals")) == 2
+    assert ann.refusal("INSERT INTO checked VALUES (0)") == "23514"
     assert ann("SELECT * FROM appended ORDER BY 1") == [(1, 2.5), (2, 4), (3, None)]
     for model in ("replaced", "merged"):
         assert ann(f"SELECT * FROM {model} ORDER BY 1") == [(1, 5), (2, 8), (3, None)]
@@ -50,7 +52,7 @@ def test_a_dbt_project_is_built_twice(run, ann, tmp_path):
 
     run(dbt, "docs", "generate", "--vars", later)
     nodes = json.loads((tmp_path / "target" / "catalog.json").read_text())["nodes"]
-    assert len(nodes) == 8
+    assert len(nodes) == 12
     assert nodes["model.freight.by_depot"]["columns"]["depot"]["comment"] == "The depot's name."
 
 

@@ -289,6 +289,9 @@ fn of_directory(change: &DirectoryChange) -> Vec<Event> {
         }
         ReassignOwned { from, to } => ("REASSIGN OWNED", from.clone(), Some(format!("TO {to}"))),
         RevokeAllFrom(role) => ("DROP OWNED", role.clone(), None),
+        Materialize { table, query } => {
+            ("CREATE MATERIALIZED VIEW", table.to_string(), Some(format!("AS {query}")))
+        }
     }]
 }
 

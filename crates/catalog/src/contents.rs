@@ -102,6 +102,7 @@ pub enum Refill {
     /// Its rows are written again, under other columns or keys.
     Alter,
     Restore,
+    Refresh,
 }
 
 impl Refill {
@@ -110,13 +111,14 @@ impl Refill {
             Self::Truncate => "TRUNCATE TABLE",
             Self::Alter => "ALTER TABLE",
             Self::Restore => "RESTORE TABLE",
+            Self::Refresh => "REFRESH MATERIALIZED VIEW",
         }
     }
 
     pub fn need(self) -> Need {
         match self {
             Self::Truncate => Need::Privilege(Privilege::Truncate),
-            Self::Alter | Self::Restore => Need::Ownership,
+            Self::Alter | Self::Restore | Self::Refresh => Need::Ownership,
         }
     }
 }

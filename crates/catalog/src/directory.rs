@@ -85,6 +85,9 @@ pub struct RelationEntry {
     pub column_acls: BTreeMap<String, Acl>,
     pub comment: Option<String>,
     pub column_comments: BTreeMap<String, String>,
+    /// A materialized view is a table, and a hidden view that has its query. Each of the two names the other.
+    #[serde(default)]
+    companion: Option<RelationId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,6 +194,29 @@ impl ViewLinks {
 }
 
 impl RelationEntry {
+    /// What messages call it.
+    pub fn noun(&self) -> &'static str {
+        if self.is_materialized() { "materialized view" } else { self.kind.noun() }
+    }
+
+    pub fn is_materialized(&self) -> bool {
+        self.companion.is_some() && !self.is_hidden()
+    }
+
+    /// Whether it is only the query of a materialized view. Nobody but its owner finds it.
+    pub fn is_hidden(&self) -> bool {
+        self.companion.is_some() && matches!(self.kind, RelationKind::View(_))
+    }
+
+    /// Fails if only `REFRESH` may change its rows and columns.
+    pub fn check_changeable(&self) -> Result<()> {
+        let message = || format!("cannot change materialized view \"{}\"", self.name);
+        (!self.is_materialized()).then_some(()).ok_or_else(|| {
+            Error::new(SqlState::WRONG_OBJECT_TYPE, message())
+                .with_hint("REFRESH it, or drop it and create it again.")
+        })
+    }
+
     /// The relations that it names, if it is a view.
     pub fn references(&self) -> impl Iterator<Item = RelationId> {
         let links = if let RelationKind::View(links) = &self.kind { Some(links) } else { None };
@@ -261,10 +287,15 @@ impl Directory {
         })
     }
 
+    /// The hidden view of a materialized one.
+    pub fn query_of(&self, table: &RelationEntry) -> Option<&RelationEntry> {
+        self.relations.get(&table.companion?).map(|it| &**it).filter(|it| it.is_hidden())
+    }
+
     /// The other views that read any of the `relations`, at any depth.
     pub fn dependents(&self, relations: &[RelationId]) -> Vec<&RelationEntry> {
         let mut readers = BTreeMap::<_, Vec<_>>::new();
-        for view in self.relations() {
+        for view in self.relations().filter(|it| !it.is_hidden()) {
             view.references().for_each(|read| readers.entry(read).or_default().push(view.id));
         }
         let found = reachable(relations.to_vec(), |id| readers.remove(&id).unwrap_or_default());

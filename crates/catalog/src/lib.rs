@@ -76,10 +76,10 @@ pub use history::{
 };
 pub use home::Doubt;
 pub use manifests::{
-    Alterations, Altered, AsOf, Change, Checked, Clustering, ColumnRule, Constraints, Conversions,
-    DroppedTable, Fields, Layout, LocatedRows, Manifest, ManifestStore, Manifests, PastName,
-    PastTable, Relisting, Retained, Room, Rounding, SignOfLife, WriteSource, disks_changed,
-    is_uncommitted,
+    Alterations, Altered, AsOf, Change, Check, Checked, Clustering, ColumnRule, Constraints,
+    Conversions, DroppedTable, Fields, Layout, LocatedRows, Manifest, ManifestStore, Manifests,
+    PastName, PastTable, Relisting, Retained, Room, Rounding, SignOfLife, WriteSource,
+    disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use passes::{RecordedPasses, shared_session};

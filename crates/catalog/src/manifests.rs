@@ -47,7 +47,7 @@ pub(crate) use self::kept::{
     begin_backup, check_kept, close_open_backups, end_backup, last_backup, purged_since, release,
 };
 pub use self::layout::{
-    Alterations, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout, Rounding,
+    Alterations, Check, Clustering, ColumnRule, Constraints, Conversions, Fields, Layout, Rounding,
 };
 pub(crate) use self::newer_keys::NewerKeys;
 pub use self::past::{PastName, PastTable};

@@ -494,6 +494,9 @@ impl Session {
             }
             Command::Prepare { name, prepared } => self.prepare(name, *prepared).await?,
             Command::CreateView(create) => create_view::run(&context, *create).await?,
+            Command::CreateMaterialized(create) => {
+                return self.create_materialized(statement, *create).await.map(Outcome::Done);
+            }
             Command::Ddl(ddl) => {
                 return self.run_ddl(*ddl, context.actor()).await.map(Outcome::Done);
             }
@@ -532,6 +535,7 @@ impl Session {
             Command::Write { .. }
             | Command::Load(_)
             | Command::AlterColumns
+            | Command::Fill(_)
             | Command::Restore(_) => {
                 return self.write(statement, parameters).await.map(Outcome::Done);
             }

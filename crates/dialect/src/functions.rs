@@ -426,6 +426,7 @@ impl ScalarUDFImpl for Definition {
                 return Ok(Arc::new(field.with_metadata(call.arg_fields[2].metadata().clone())));
             }
             _ if self.name == ARGUMENT.name()
+                || self.name == CHECK_ROW.name()
                 || Application::ALL.iter().any(|it| it.written().name() == self.name) =>
             {
                 return Ok(Arc::new(field.with_metadata(call.arg_fields[0].metadata().clone())));

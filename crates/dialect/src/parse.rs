@@ -17,7 +17,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::{CopyToSource, CopyToStatement, DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value, VisitorMut};
-use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::VisitMut;
 
@@ -67,6 +67,7 @@ fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
     let tokens = lambdas::desugar(constants::join_constants(merge::desugar(tokens)?)?);
     let mut tokens = joins::bracket_nested(respell(upsert::desugar(tokens)?)?);
     crate::sampling::respell_seeds(&mut tokens);
+    drop_unlogged(&mut tokens);
     let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;
     file_format::mark_unstated(&mut tokens);
@@ -95,6 +96,18 @@ fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
         keywords.check_kept_by(only)?;
     }
     Ok(statements.into())
+}
+
+/// `UNLOGGED` only allows a table to lose its rows in a crash. Ours keeps them.
+fn drop_unlogged(tokens: &mut Vec<TokenWithSpan>) {
+    let mut words =
+        tokens.iter().enumerate().filter(|it| !matches!(it.1.token, Token::Whitespace(_)));
+    let mut next_is = |word: &str| {
+        words.next().filter(|it| it.1.token.to_string().eq_ignore_ascii_case(word)).map(|it| it.0)
+    };
+    if let [Some(_), Some(at), Some(_)] = ["CREATE", "UNLOGGED", "TABLE"].map(&mut next_is) {
+        tokens.remove(at);
+    }
 }
 
 /// The part of a statement that is not an extension of DataFusion's.

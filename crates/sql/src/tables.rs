@@ -6,6 +6,7 @@
 
 mod access;
 mod alteration;
+mod checks;
 mod clustering;
 mod constraints;
 mod create;
@@ -65,6 +66,7 @@ use tokio_util::sync::CancellationToken;
 
 use access::Places;
 pub use alteration::{Alteration, key_name};
+pub use checks::checked_columns;
 pub use clustering::with_former_position;
 pub use creation::{Creation, Source};
 pub use ddl::{name_of_parts, written_name};

@@ -100,6 +100,11 @@ pub enum DirectoryChange {
     },
     /// What `DROP OWNED` does besides dropping.
     RevokeAllFrom(String),
+    /// Makes a materialized view of a new table and a new view.
+    Materialize {
+        table: QualifiedName,
+        query: QualifiedName,
+    },
 }
 
 impl DirectoryChange {
@@ -134,6 +139,7 @@ impl DirectoryChange {
             | Self::SetRelationOwner { name, .. }
             | Self::CreateIndex { table: name, .. }
             | Self::FollowColumn { table: name, .. }
+            | Self::Materialize { table: name, .. }
             | Self::CommentOnRelation { name, .. } => std::slice::from_ref(name),
             Self::Grant(Object::Relation(name), _) if !self.withdraws_access() => {
                 std::slice::from_ref(name)
@@ -188,6 +194,13 @@ impl Directory {
                 (entry.owner, entry.acl) = (owner, Acl::default());
             }
             DropIndex(name) => self.drop_relation(who, name)?,
+            Materialize { table, query } => {
+                let (table, query) = (self.own(who, table)?.id, self.own(who, query)?.id);
+                self.relation_mut(table).companion = Some(query);
+                let view = self.relation_mut(query);
+                view.companion = Some(table);
+                view.acl = Acl::of_owner(view.owner, Privilege::OF_RELATIONS);
+            }
             FollowColumn { table, column, to } => {
                 self.follow_column(self.own(who, table)?.id, column, to)
             }
@@ -300,10 +313,10 @@ impl Directory {
             true => self.schema(name)?.id,
             false => self.own_schema(who, name)?.id,
         };
-        if let Some(inside) = self.relations().find(|it| it.schema == id) {
+        if let Some(inside) = self.relations().find(|it| it.schema == id && !it.is_hidden()) {
             let message = format!("cannot drop schema {name} because other objects depend on it");
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                .with_detail(format!("It has the {} {}.", inside.kind.noun(), inside.name))
+                .with_detail(format!("It has the {} {}.", inside.noun(), inside.name))
                 .with_hint("Use CASCADE to drop them too."));
         }
         self.schemas.remove(&id);
@@ -373,7 +386,7 @@ impl Directory {
     ) -> Result<()> {
         self.authorize_creation(who, &name.schema)?;
         match self.relation(name) {
-            Ok(old) if replace && old.kind.noun() == noun => {
+            Ok(old) if replace && old.noun() == noun && !old.is_hidden() => {
                 self.authorize(who, old, Need::Ownership)
             }
             Ok(old) => Err(taken(name, old)),
@@ -515,6 +528,12 @@ impl Directory {
         self.remove_indexes(id, |_| true);
         let Some(entry) = self.relations.remove(&id) else { return };
         self.relation_ids.remove(&(entry.schema, entry.name.clone()));
+        if let Some(other) = entry.companion.filter(|it| self.relations.contains_key(it)) {
+            self.relation_mut(other).companion = None;
+            if !entry.is_hidden() {
+                self.remove_relation(other);
+            }
+        }
         let dropped = Reference::Dropped { name: self.name_of(&entry), owner: entry.owner };
         self.replace_references(dropped, |_, reference| *reference == Reference::Bound(id));
     }
@@ -524,9 +543,14 @@ impl Directory {
         going.collect_vec().into_iter().for_each(|id| self.remove_relation(id));
     }
 
-    /// The table itself, and its indexes, which are always in its schema and have its owner.
+    /// The table itself, and its indexes and its query, which are always in its schema and have its owner.
     fn with_indexes(&self, table: RelationId) -> Vec<RelationId> {
-        [table].into_iter().chain(self.indexes_of(table).map(|(it, _)| it.id)).collect()
+        let query = self.query_of(self.relation_by_id(table)).map(|it| it.id);
+        [table]
+            .into_iter()
+            .chain(query)
+            .chain(self.indexes_of(table).map(|(it, _)| it.id))
+            .collect()
     }
 
     fn move_relation(
@@ -658,10 +682,10 @@ impl Directory {
     fn forget_role(&mut self, role: RoleId, name: &str) -> Result<()> {
         let schemas =
             self.schemas().filter(|it| it.owner == role).map(|it| format!("schema {}", it.name));
-        let lasting = self
-            .relations()
-            .filter(|it| it.owner == role && !is_temporary(&self.schema_of(it).name));
-        let relations = lasting.map(|it| format!("{} {}", it.kind.noun(), self.name_of(it)));
+        let lasting = self.relations().filter(|it| {
+            it.owner == role && !it.is_hidden() && !is_temporary(&self.schema_of(it).name)
+        });
+        let relations = lasting.map(|it| format!("{} {}", it.noun(), self.name_of(it)));
         if let Some(owned) = schemas.chain(relations).next() {
             let message =
                 format!("role \"{name}\" cannot be dropped because some objects depend on it");
@@ -692,8 +716,19 @@ impl RelationEntry {
         kind: RelationKind,
     ) -> Self {
         let (name, acl) = (name.into(), Acl::of_owner(owner, Privilege::OF_RELATIONS));
-        let (column_acls, comment, column_comments) = Default::default();
-        Self { id, schema, name, owner, kind, acl, column_acls, comment, column_comments }
+        let (column_acls, comment, column_comments, companion) = Default::default();
+        Self {
+            id,
+            schema,
+            name,
+            owner,
+            kind,
+            acl,
+            column_acls,
+            comment,
+            column_comments,
+            companion,
+        }
     }
 }
 

@@ -100,6 +100,8 @@ impl Directory {
             owner: rights.owner,
             acl,
             column_acls,
+            // The query of a materialized view has gone with it.
+            companion: None,
             ..former.table.clone()
         });
         for mut entry in former.indexes.iter().cloned() {

@@ -174,7 +174,9 @@ impl Directory {
             Some(schema) => self.relation_in(self.usable_schema(who, schema)?.id, &written.name),
             None => self.lookup_path(who).find_map(|it| self.relation_in(it.id, &written.name)),
         };
-        found.ok_or_else(|| undefined(written))
+        found
+            .filter(|it| !it.is_hidden() || who.acts_for(it.owner))
+            .ok_or_else(|| undefined(written))
     }
 
     /// `None` if it is missing, and the statement says `IF EXISTS`.
@@ -359,6 +361,7 @@ impl Directory {
         self.relations().filter(|relation| {
             let needs = Privilege::OF_RELATIONS.iter().map(|it| Need::OnSomeColumn(*it));
             who.reaches(self.schema_of(relation))
+                && !relation.is_hidden()
                 && needs.chain([Need::Dropping]).any(|need| self.allows(who, relation, need))
         })
     }

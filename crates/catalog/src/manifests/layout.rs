@@ -29,6 +29,14 @@ enum VersionedLayout {
         clustering: Clustering,
         alterations: Alterations,
     },
+    V3 {
+        rules: Vec<ColumnRule>,
+        constraints: Constraints,
+        fields: Fields,
+        clustering: Clustering,
+        alterations: Alterations,
+        checks: Vec<Check>,
+    },
 }
 
 /// What `CREATE TABLE` fixes, beyond the schema.
@@ -41,6 +49,17 @@ pub struct Layout {
     pub fields: Fields,
     pub clustering: Clustering,
     pub alterations: Alterations,
+    pub checks: Vec<Check>,
+}
+
+/// A condition that is false in no row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub name: String,
+    /// In SQL, with the names that the columns have now.
+    pub condition: String,
+    /// The time zone that it was written in, and the instant.
+    pub origin: String,
 }
 
 /// What `ALTER TABLE` has changed without writing the table's files again.
@@ -125,8 +144,9 @@ pub enum Rounding {
 impl Layout {
     /// All but its `copies`.
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
-        let Self { rules, constraints, fields, clustering, alterations, .. } = self.clone();
-        super::records::encode(&VersionedLayout::V2 {
+        let Self { rules, constraints, fields, clustering, alterations, checks, .. } = self.clone();
+        super::records::encode(&VersionedLayout::V3 {
+            checks,
             rules,
             constraints,
             fields,
@@ -141,7 +161,10 @@ impl Layout {
                 Self { copies, rules, constraints, fields, clustering, ..Self::default() }
             }
             VersionedLayout::V2 { rules, constraints, fields, clustering, alterations } => {
-                Self { copies, rules, constraints, fields, clustering, alterations }
+                Self { copies, rules, constraints, fields, clustering, alterations, checks: vec![] }
+            }
+            VersionedLayout::V3 { rules, constraints, fields, clustering, alterations, checks } => {
+                Self { copies, rules, constraints, fields, clustering, alterations, checks }
             }
         })
     }

@@ -51,6 +51,8 @@ impl Command {
             | Nothing(_) => Audience::Everyone,
             Write { .. }
             | CreateView(_)
+            | CreateMaterialized(_)
+            | Fill(_)
             | Ddl(_)
             | AlterColumns
             | Restore(_)

@@ -6,6 +6,7 @@ pub mod create_view;
 pub mod definitions;
 pub mod export;
 pub mod maintenance;
+mod materialized;
 pub mod prepare;
 pub mod vacuum;
 pub mod write;

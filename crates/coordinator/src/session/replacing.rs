@@ -6,7 +6,7 @@ use pivotwell_catalog::{Catalog, Change, Layout};
 use pivotwell_dialect::quote_identifier;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-/// `None` unless the change replaces a table and drops some of its keys, `NOT NULL`s or defaults.
+/// `None` unless the change replaces a table and drops some of its keys, checks, `NOT NULL`s or defaults.
 pub fn notice(change: &Change, catalog: &Catalog) -> Result<Option<Error>> {
     let Change::Create { definition, layout, replace: true, .. } = change else { return Ok(None) };
     let Some((old, Some(old_layout))) = catalog.table_with_layout(&definition.name)? else {
@@ -32,5 +32,6 @@ fn rules(schema: &Schema, layout: &Layout) -> Vec<String> {
         rules.extend(rule.required.then(|| format!("NOT NULL of {}", name(at))));
         rules.extend(rule.default.as_ref().map(|_| format!("the default of {}", name(at))));
     }
+    rules.extend(layout.checks.iter().map(|it| format!("CHECK ({})", it.condition)));
     rules
 }

@@ -3,6 +3,7 @@
 
 mod alteration;
 mod any_keys;
+mod materialized;
 mod modification;
 mod once;
 mod past;

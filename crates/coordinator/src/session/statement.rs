@@ -6,6 +6,7 @@ pub(super) mod copy_out;
 pub(super) mod create_view;
 mod describe;
 pub(super) mod maintenance;
+pub(super) mod materialized;
 mod missing;
 mod one_row;
 pub(super) mod prepared;
@@ -26,6 +27,7 @@ use self::copy_files::{Export, Load};
 use self::copy_out::CopyOptions;
 use self::create_view::CreateView;
 use self::maintenance::Maintenance;
+use self::materialized::Filling;
 use self::prepared::Prepared;
 use self::restore::Restore;
 use self::vacuum::Vacuum;
@@ -93,6 +95,8 @@ pub(super) enum Command {
     Export(Box<Export>),
     Load(Box<Load>),
     CreateView(Box<CreateView>),
+    CreateMaterialized(Box<CreateView>),
+    Fill(Filling),
     Prepare {
         name: String,
         prepared: Box<Prepared>,
@@ -180,6 +184,11 @@ impl Statement {
             is_internal,
             batched_rows,
         }
+    }
+
+    /// The same text, for one step of what it does.
+    pub(super) fn with_command(&self, command: Command) -> Self {
+        Self { command, ..self.clone() }
     }
 
     /// For where the client did not write it.

@@ -3,9 +3,11 @@
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, CharLengthUnits, CharacterLength, DataType, ExactNumberInfo, StructField,
 };
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Error, Result};
 
 use super::{refuse, unsupported};
+
+const SERIALS: [&str; 6] = ["smallserial", "serial", "bigserial", "serial2", "serial4", "serial8"];
 
 /// Where in a type the length of a text may be given.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,6 +54,11 @@ pub fn data_type(written: &DataType, lengths: Lengths) -> Result<()> {
             ExactNumberInfo::Precision(bits) => (1..=53).contains(bits),
             ExactNumberInfo::PrecisionAndScale(_, _) => false,
         },
+        T::Custom(name, _) if SERIALS.contains(&&*name.to_string().to_lowercase()) => {
+            return Err(Error::unsupported(format!("the type {name}")).with_hint(
+                "Number rows with row_number(), or give a key DEFAULT gen_random_uuid().",
+            ));
+        }
         T::Custom(_, modifiers) => modifiers.is_empty(),
         T::Array(
             ArrayElemTypeDef::AngleBracket(item) | ArrayElemTypeDef::SquareBracket(item, _),

@@ -106,17 +106,18 @@ pub static CHECK_CHANGE: Function = LazyLock::new(|| {
     Definition { is_strict: false, ..definition }.build()
 });
 
-/// `__check_row(holds, message)` is true, or fails with 23514 for a row in which a `CHECK` is false.
+/// `__check_row(value, holds, message)` is the value, or fails with 23514 for a row in which a `CHECK` is false.
+/// As a filter it could be moved to rows that are never written.
 pub static CHECK_ROW: Function = LazyLock::new(|| {
     let definition = Definition::new(
         "__check_row",
-        |_| Some(vec![DataType::Boolean, TEXT]),
-        |_| Ok(DataType::Boolean),
-        |args, _| match args[0].as_boolean().iter().position(|it| it == Some(false)) {
+        |types| Some(vec![types.first()?.clone(), DataType::Boolean, TEXT]),
+        |types| Ok(types[0].clone()),
+        |args, _| match args[1].as_boolean().iter().position(|it| it == Some(false)) {
             Some(row) => {
-                Err(failure(SqlState::CHECK_VIOLATION, args[1].as_string_view().value(row)))
+                Err(failure(SqlState::CHECK_VIOLATION, args[2].as_string_view().value(row)))
             }
-            None => Ok(Arc::new(BooleanArray::from(vec![true; args[0].len()]))),
+            None => Ok(args[0].clone()),
         },
     );
     Definition { is_strict: false, ..definition }.build()

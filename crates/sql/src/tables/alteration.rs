@@ -14,12 +14,13 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use pivotwell_catalog::{
-    Alterations, Altered, Clustering, ColumnRule, Constraints, Conversions, Directory,
+    Alterations, Altered, Check, Clustering, ColumnRule, Constraints, Conversions, Directory,
     DirectoryChange, Fields, Layout, QualifiedName, RelationEntry, Rounding, TableDefinition,
 };
 use pivotwell_dialect::{BaseType, SqlType, folded, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::checks::{self, checked_columns};
 use super::constraints::Keys;
 use super::creation::query;
 
@@ -34,6 +35,7 @@ pub struct Alteration {
     origin: Option<String>,
     columns: Vec<AlteredColumn>,
     keys: Vec<AlteredKey>,
+    checks: Vec<Check>,
     cluster_by: Vec<String>,
     /// What the directory must follow.
     changes: Vec<DirectoryChange>,
@@ -99,6 +101,7 @@ impl Alteration {
             origin,
             columns,
             keys,
+            checks: layout.checks.clone(),
             cluster_by,
 
             changes: Vec::new(),
@@ -138,6 +141,15 @@ impl Alteration {
         keys.into_iter().try_for_each(|key| self.add_key(key))
     }
 
+    /// Those of a `table` that has nothing else but a new column or a new constraint.
+    pub fn add_checks(&mut self, table: &ast::CreateTable, origin: &str) -> Result<()> {
+        for check in checks::of(table, origin)? {
+            checks::add(&mut self.checks, check, &self.name.name)?;
+            self.rewrites = true;
+        }
+        Ok(())
+    }
+
     /// Gives a column the type that it has in [such a table](Self::table_of).
     pub fn change_type(
         &mut self,
@@ -154,6 +166,8 @@ impl Alteration {
         if !new.holds_as_they_are(old) {
             (self.rewrites, old.is_computed) = (true, true);
         }
+        self.rewrites |=
+            self.checks.iter().any(|it| checked_columns(it).contains(old.field.name()));
         (old.field, old.length, old.rounding) =
             (new.field.with_name(old.field.name()), new.length, new.rounding);
         Ok(())
@@ -228,7 +242,10 @@ impl Alteration {
             }
             AddConstraint { constraint, not_valid: false } => self.add_constraint(constraint)?,
             DropConstraint { if_exists, name, drop_behavior: _ } => {
-                self.drop_key(&folded(name), *if_exists)?
+                match self.checks.iter().position(|it| it.name == folded(name)) {
+                    Some(at) => drop(self.checks.remove(at)),
+                    None => self.drop_key(&folded(name), *if_exists)?,
+                }
             }
             _ => return Err(unsupported(operation)),
         }
@@ -239,6 +256,7 @@ impl Alteration {
         let column = self.columns.remove(self.position(name)?).field.name().clone();
         self.cluster_by.retain(|it| *it != column);
         self.keys.retain(|key| !key.columns.contains(&column));
+        self.checks.retain(|it| !checked_columns(it).contains(&column));
         self.changes.push(DirectoryChange::FollowColumn {
             table: self.name.clone(),
             column,
@@ -251,6 +269,7 @@ impl Alteration {
         let (at, column) = (self.position(name)?, folded(name));
         self.check_free(&to)?;
         self.columns[at].field.set_name(&to);
+        self.checks.iter_mut().try_for_each(|it| checks::rename_column(it, &column, &to))?;
         let in_keys =
             self.keys.iter_mut().flat_map(|key| &mut key.columns).chain(&mut self.cluster_by);
         in_keys.filter(|it| **it == column).for_each(|it| it.clone_from(&to));
@@ -372,6 +391,7 @@ impl Alteration {
             rules,
             clustering,
             alterations,
+            checks: self.checks,
             constraints: Constraints { keys, lengths, conversions, primary, key_names },
         };
         let definition =
@@ -468,7 +488,7 @@ fn invalid(message: String) -> Error {
 
 pub(super) fn unsupported(operation: &AlterTableOperation) -> Error {
     Error::unsupported(format!("ALTER TABLE … {operation}")).with_hint(
-        "ALTER TABLE can add, drop and rename columns, change their types, and add and drop keys and NOT NULL. In a statement \
+        "ALTER TABLE can add, drop and rename columns, change their types, and add and drop keys, CHECK and NOT NULL. In a statement \
          of its own it can RENAME TO, SET SCHEMA, change the OWNER, or SET (retention = …).",
     )
 }

@@ -50,6 +50,7 @@ pub fn of(create: &CreateTable) -> Result<Keys> {
                 keys.add_unique(key, &key.name, key.columns.iter().map(position).try_collect()?)?
             }
             TableConstraint::ForeignKey(key) => check_foreign(key)?,
+            TableConstraint::Check(_) => {}
             other => return Err(Error::unsupported(format!("the constraint {other}"))),
         }
     }

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, SqlOption,
 };
 use pivotwell_catalog::{
-    ColumnRule, Constraints, Layout, QualifiedName, Rounding, TableDefinition,
+    Check, ColumnRule, Constraints, Layout, QualifiedName, Rounding, TableDefinition,
 };
 use pivotwell_dialect::{
     BaseType, Modifier, SqlType, declared_types, folded, has_dimensions, with_dimensions,
@@ -37,6 +37,7 @@ pub struct Creation {
     key_names: Vec<Option<String>>,
     /// The position of the primary key among them.
     primary: Option<u32>,
+    checks: Vec<Check>,
     origin: String,
 }
 
@@ -67,7 +68,12 @@ impl Creation {
             rule.required |= primary_key.contains(&position);
             Ok((name, rule))
         });
+        let mut checks = Vec::new();
+        for check in super::checks::of(&create, origin)? {
+            super::checks::add(&mut checks, check, &name.name)?;
+        }
         let creation = Self {
+            checks,
             name: name.to_string(),
             if_not_exists: create.if_not_exists,
             replace: create.or_replace,
@@ -147,7 +153,8 @@ impl Creation {
         let before = replaced.map_or(0, |it| it.copies);
         let copies = self.copies.unwrap_or(before.max(DEFAULT_COPIES));
         let fields = pivotwell_catalog::Fields::numbered(rules.len());
-        Ok((definition, Layout { copies, rules, constraints, fields, ..Layout::default() }))
+        let checks = self.checks.clone();
+        Ok((definition, Layout { copies, rules, constraints, fields, checks, ..Layout::default() }))
     }
 }
 
@@ -249,6 +256,7 @@ fn rule(column: &ColumnDef, written: &mut Written) -> Result<ColumnRule> {
             ColumnOption::NotNull => rule.required = true,
             ColumnOption::Default(value) => rule.default = Some(written.default(value)?),
             ColumnOption::Null
+            | ColumnOption::Check(_)
             | ColumnOption::PrimaryKey(_)
             | ColumnOption::Unique(_)
             | ColumnOption::ForeignKey(_) => {}

@@ -73,7 +73,7 @@ fn nesting(token: &Token) -> i32 {
     }
 }
 
-fn reads_as(text: &str, value: &Expr) -> bool {
+pub fn reads_as(text: &str, value: &Expr) -> bool {
     query(&format!("SELECT ({text})")).is_ok_and(|query| {
         let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
         matches!(items, [SelectItem::UnnamedExpr(Expr::Nested(own))] if **own == *value)

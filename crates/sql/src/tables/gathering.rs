@@ -15,11 +15,12 @@ use super::{Insertion, Tables};
 use crate::lower::{Lowered, lower};
 
 impl Insertion {
-    /// Whether its keys can be checked on computed values, which have lost their declared types.
+    /// Whether it has no `CHECK`, and its keys can be checked on computed values, which have lost their types.
     pub fn can_be_gathered(&self) -> bool {
         let mut key_columns =
             self.layout.constraints.keys.iter().flatten().map(|&at| self.field(at));
-        key_columns.all(|field| is_equal_as_stored(field) && !field.data_type().is_nested())
+        self.layout.checks.is_empty()
+            && key_columns.all(|field| is_equal_as_stored(field) && !field.data_type().is_nested())
     }
 
     /// The rows of an optimized plan of [assigned](Self::assign) constants, in their columns' types. `None` if it is

@@ -107,6 +107,7 @@ impl RemoteTables {
         for privilege in privileges {
             directory.authorize(who, relation, Need::OnSomeColumn(*privilege))?;
         }
+        relation.check_changeable()?;
         let name = directory.name_of(relation).to_string();
         let RelationKind::Table(id) = relation.kind else { return Err(not_stored(&name)) };
         match self.stored_table(&name)? {
@@ -315,6 +316,16 @@ impl Insertion {
         let parts = key.iter().map(|&at| values[at].clone()).collect();
         let names = key.iter().map(|&at| self.field(at).name()).join(", ");
         KeyCheck { parts, names, is_stored: None, is_new: None }
+    }
+
+    /// A new value of a column, as an expression that reads that column must see it.
+    pub(super) fn as_declared(&self, value: Expr, position: usize) -> Expr {
+        match SqlType::of(self.field(position)) {
+            own if matches!(own.base, BaseType::Varchar | BaseType::Name | BaseType::Byte) => {
+                pivotwell_dialect::with_type(value, own)
+            }
+            _ => value,
+        }
     }
 
     /// A [converted](Self::convert) value, held to the length of its column.

@@ -10,3 +10,10 @@ models:
           - not_null
           - relationships:
               arguments: { to: "ref('parcels')", field: depot }
+  - name: checked
+    columns:
+      - name: id
+        data_type: integer
+        constraints: [{ type: primary_key }, { type: check, expression: id > 0 }]
+      - name: depot
+        data_type: varchar(9)

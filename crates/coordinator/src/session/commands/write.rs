@@ -13,6 +13,7 @@ use crate::session::gathering::ComputedRows;
 use crate::session::history::Record;
 use crate::session::outcome::Done;
 use crate::session::statement::Command;
+use crate::session::statement::materialized::Filling;
 use crate::session::stored_limit::StoredLimit;
 use crate::session::writes::{Staged, Writing};
 use crate::session::{Parameter, Statement, replacing};
@@ -126,6 +127,8 @@ async fn run_once(
     let tag = match (&statement.command, verb) {
         (Command::Load(_), _) => format!("COPY {rows}"),
         (Command::AlterColumns, _) => "ALTER TABLE".into(),
+        (Command::Fill(Filling::First { .. }), _) => format!("SELECT {rows}"),
+        (Command::Fill(_), _) => "REFRESH MATERIALIZED VIEW".into(),
         (Command::Restore(_), _) => "RESTORE TABLE".into(),
         (_, Some(verb)) => format!("{verb} {rows}"),
         (_, None) => "CREATE TABLE".into(),

@@ -30,7 +30,7 @@ pub fn parse(words: &mut Words) -> Result<Option<ClusterBy>> {
 impl ClusterBy {
     pub(super) fn run(self, context: &Context) -> Result<Notice> {
         let Some(relation) = context.find(&self.table, self.if_exists)? else { return Ok(None) };
-        ObjectKind::Table.check(relation)?;
+        ObjectKind::check_table_or_materialized(relation)?;
         context.directory().authorize(&context.who, relation, Need::Ownership)?;
         let (table, _) = context.stored_table(relation)?;
         if let Some(twice) = self.columns.iter().duplicates().next() {

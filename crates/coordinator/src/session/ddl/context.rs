@@ -20,6 +20,8 @@ pub enum ObjectKind {
     Table,
     View,
     Index,
+    #[display("MATERIALIZED VIEW")]
+    MaterializedView,
 }
 
 /// All that one of these statements is given of its session.
@@ -38,20 +40,25 @@ pub type Notice = Option<Error>;
 
 impl ObjectKind {
     pub(super) fn parse(words: &mut Words) -> Option<Self> {
-        [Self::Schema, Self::Table, Self::View, Self::Index]
+        [Self::Schema, Self::Table, Self::View, Self::Index, Self::MaterializedView]
             .into_iter()
             .find(|it| words.take(&it.to_string()))
+    }
+
+    /// Fails unless it has rows of its own.
+    pub(super) fn check_table_or_materialized(relation: &RelationEntry) -> Result<()> {
+        if relation.is_materialized() { Ok(()) } else { Self::Table.check(relation) }
     }
 
     pub(super) fn check(self, relation: &RelationEntry) -> Result<()> {
         let wanted = self.to_string().to_lowercase();
         let article = if self == Self::Index { "an" } else { "a" };
-        (relation.kind.noun() == wanted).then_some(()).ok_or_else(|| {
+        (relation.noun() == wanted).then_some(()).ok_or_else(|| {
             Error::new(
                 SqlState::WRONG_OBJECT_TYPE,
                 format!("\"{}\" is not {article} {wanted}", relation.name),
             )
-            .with_hint(format!("Write {} in place of {self}.", relation.kind.noun().to_uppercase()))
+            .with_hint(format!("Write {} in place of {self}.", relation.noun().to_uppercase()))
         })
     }
 }

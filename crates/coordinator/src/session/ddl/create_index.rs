@@ -78,7 +78,7 @@ impl CreateIndex {
             (self, context.directory());
         let relation = directory.find(&context.who, &table)?;
         directory.authorize(&context.who, relation, Need::Ownership)?;
-        ObjectKind::Table.check(relation)?;
+        ObjectKind::check_table_or_materialized(relation)?;
         let table = directory.name_of(relation);
         let is_free =
             |name: &String| directory.relation(&QualifiedName::new(&table.schema, name)).is_err();

@@ -40,6 +40,7 @@ impl Drop {
             ObjectType::Schema if names.iter().all(|it| it.0.len() == 1) => ObjectKind::Schema,
             ObjectType::Table => ObjectKind::Table,
             ObjectType::View => ObjectKind::View,
+            ObjectType::MaterializedView => ObjectKind::MaterializedView,
             ObjectType::Index => ObjectKind::Index,
             _ => return Ok(None),
         };
@@ -131,7 +132,10 @@ pub async fn drop_all<'a>(
             directory.relations().filter(|it| schemas.iter().any(|schema| schema.id == it.schema)),
         );
     }
-    let mut relations = relations.into_iter().unique_by(|it| it.id.0).collect_vec();
+    let relations = relations.into_iter().filter(|it| !it.is_hidden());
+    let mut relations = relations.unique_by(|it| it.id.0).collect_vec();
+    while dependents != Dependents::Stay && add_materialized(&mut relations, dependents, context)? {
+    }
     if dependents != Dependents::Stay && !relations.is_empty() {
         drop_dependents(&relations, dependents, context)?;
     }
@@ -151,6 +155,32 @@ pub async fn drop_all<'a>(
     context.tables.drop(tables, if_exists).await?;
     context
         .change(schemas.iter().map(|it| it.name.clone()).unique().map(DirectoryChange::DropSchema))
+}
+
+/// Adds the materialized views that read any of the `relations` or of their views, and says whether there
+/// were any. Another user's keeps its rows.
+fn add_materialized<'a>(
+    relations: &mut Vec<&'a RelationEntry>,
+    dependents: Dependents,
+    context: &'a Context,
+) -> Result<bool> {
+    let directory = context.directory();
+    let mut going = relations.iter().map(|it| it.id).collect_vec();
+    going.extend(directory.dependents(&going).iter().map(|it| it.id));
+    let readers = directory.relations().filter(|it| {
+        let mut read = directory.query_of(it).into_iter().flat_map(|query| query.references());
+        read.any(|id| going.contains(&id))
+            && !going.contains(&it.id)
+            && directory.authorize(&context.who, it, Need::Dropping).is_ok()
+    });
+    let readers = readers.collect_vec();
+    if let Some(first) = readers.first().filter(|_| dependents == Dependents::Restrict) {
+        let message = format!("materialized view {} depends on it", directory.name_of(first));
+        return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+            .with_hint("Use CASCADE to drop the views too."));
+    }
+    relations.extend(&readers);
+    Ok(!readers.is_empty())
 }
 
 /// The transaction does not commit if there are more of them by then.

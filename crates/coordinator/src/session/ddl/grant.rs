@@ -164,7 +164,9 @@ impl Objects {
                 let schemas =
                     schemas.iter().map(|it| directory.usable_schema(who, it).map(|it| it.id));
                 let schemas: Vec<_> = schemas.try_collect()?;
-                let inside = directory.relations().filter(|it| schemas.contains(&it.schema));
+                let inside = directory
+                    .relations()
+                    .filter(|it| schemas.contains(&it.schema) && !it.is_hidden());
                 inside.filter(|it| !matches!(it.kind, RelationKind::Index(_))).map(object).collect()
             }
             Self::Schemas(names) => names.into_iter().map(Object::Schema).collect(),

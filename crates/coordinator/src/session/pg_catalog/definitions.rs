@@ -17,11 +17,12 @@ pub fn of(snapshot: &Snapshot, relation: &Relation) -> Result<Option<String>> {
         (schema, name) => ("", format!("{}.{name}", quote_name(schema))),
     };
     let names = || relation.schema.fields().iter().map(|it| quote_name(it.name()));
-    Ok(match (&entry.kind, &relation.files) {
+    let kind = entry.noun().to_uppercase();
+    Ok(match (&snapshot.query_of(relation).unwrap_or(entry).kind, &relation.files) {
         (RelationKind::Index(_), _) => keys::index_definition(snapshot, relation, 0),
         (RelationKind::View(links), _) => snapshot.host.tables.view(&links.body)?.map(|view| {
             format!(
-                "CREATE {temporary}VIEW {name} ({}) AS\n{}",
+                "CREATE {temporary}{kind} {name} ({}) AS\n{}",
                 names().join(", "),
                 view.definition
             )
@@ -48,7 +49,10 @@ pub fn of(snapshot: &Snapshot, relation: &Relation) -> Result<Option<String>> {
                     keys::constraint_definition(it)?
                 ))
             });
-            let parts = list(columns(relation)?.into_iter().chain(keys).collect());
+            let checks = relation.layout.checks.iter();
+            let checks = checks
+                .map(|it| format!("CONSTRAINT {} CHECK ({})", quote_name(&it.name), it.condition));
+            let parts = list(columns(relation)?.into_iter().chain(keys).chain(checks).collect());
             let (names, layout) = (names().collect_vec(), &relation.layout);
             let mut sql =
                 format!("CREATE {temporary}TABLE {name}{parts} WITH (copies = {})", layout.copies);

@@ -129,12 +129,16 @@ static FUNCTIONS: &[Function] = &[
     Function { name: "pg_has_role", kernel: Kernel::Inquiry(privileges::on_role) },
 
     text("pg_get_viewdef", |call| {
-        let kind = call.relation(0).and_then(|it| call.snapshot.entry(it)).map(|it| &it.kind);
+        let kind = call.relation(0).and_then(|it| call.snapshot.query_of(it)).map(|it| &it.kind);
         let Some(RelationKind::View(links)) = kind else { return Ok(None) };
         Ok(call.snapshot.host.tables.view(&links.body)?.map(|it| it.definition.clone()))
     }),
     text("pg_get_tabledef", |call| call.relation(0).map_or(Ok(None), |it| definitions::of(call.snapshot, it))),
-    text("pg_get_constraintdef", |call| Ok(call.relation(0).and_then(keys::constraint_definition))),
+    text("pg_get_constraintdef", |call| {
+        let check = call.number(0).and_then(|oid| call.snapshot.checks.get(&oid.try_into().ok()?));
+        let check = check.map(|(_, it)| format!("CHECK (({}))", it.condition));
+        Ok(check.or_else(|| keys::constraint_definition(call.relation(0)?)))
+    }),
     text("pg_get_indexdef", |call| {
         let column = call.number(1).and_then(|it| it.try_into().ok()).unwrap_or(0);
         Ok(call.relation(0).and_then(|index| keys::index_definition(call.snapshot, index, column)))

@@ -1,4 +1,4 @@
-//! The keys and defaults of stored tables, as `pg_index`, `pg_constraint` and `pg_attrdef` show them.
+//! The keys, checks and defaults of stored tables, as `pg_index`, `pg_constraint` and `pg_attrdef` show them.
 //!
 //! Tools find a key through its index, so each key is shown with one, although none is stored. A
 //! constraint has the oid and the name of its index.
@@ -9,6 +9,7 @@ use arrow::array::{ArrayRef, ListArray};
 use arrow::datatypes::Int16Type;
 use itertools::Itertools;
 use pivotwell_dialect::quote_name;
+use pivotwell_sql::tables::checked_columns;
 
 use super::snapshot::{Relation, Snapshot};
 use super::tables::{Columns, numbers, texts};
@@ -118,25 +119,34 @@ pub fn indexes(snapshot: &Snapshot) -> Columns {
 }
 
 pub fn constraints(snapshot: &Snapshot) -> Columns {
-    let all = || {
-        all_keys(snapshot)
-            .filter(|(.., key)| matches!(key.kind, KeyKind::Primary | KeyKind::Unique))
-    };
-    let oids = numbers(all().map(|(oid, ..)| oid));
+    let keys = all_keys(snapshot).filter_map(|(oid, index, key)| {
+        let kind = match key.kind {
+            KeyKind::Primary => "p",
+            KeyKind::Unique => "u",
+            KeyKind::UniqueIndex | KeyKind::Index => return None,
+        };
+        Some((oid, oid, &index.name, kind, key.clone()))
+    });
+    let checks = snapshot.checks.iter().map(|(oid, (table, check))| {
+        let schema = &snapshot.relations[table].schema;
+        let columns =
+            checked_columns(check).iter().filter_map(|it| schema.index_of(it).ok()).collect();
+        (*oid, 0, &check.name, "c", Key { table: *table, columns, kind: KeyKind::Index })
+    });
+    let (oids, indexes, names, kinds, keys): (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+        keys.chain(checks).multiunzip();
+    let tables = || keys.iter().map(|key| (0, &snapshot.relations[&key.table], key));
     vec![
-        ("oid", oids.clone()),
-        ("conindid", oids),
-        ("conname", texts(all().map(|(_, index, _)| &index.name))),
-        ("connamespace", numbers(all().map(|(_, index, _)| index.namespace.0))),
-        (
-            "contype",
-            texts(all().map(|(.., key)| if key.kind == KeyKind::Primary { "p" } else { "u" })),
-        ),
-        ("conrelid", numbers(all().map(|(.., key)| key.table))),
-        ("conkey", lists(all(), |at| at + 1)),
+        ("oid", numbers(oids)),
+        ("conindid", numbers(indexes)),
+        ("conname", texts(names)),
+        ("connamespace", numbers(tables().map(|(_, table, _)| table.namespace.0))),
+        ("connoinherit", numbers(kinds.iter().map(|it| *it != "c"))),
+        ("contype", texts(kinds)),
+        ("conrelid", numbers(keys.iter().map(|key| key.table))),
+        ("conkey", lists(tables(), |at| at + 1)),
         ("convalidated", numbers([true])),
         ("conislocal", numbers([true])),
-        ("connoinherit", numbers([true])),
         ("contypid", numbers([0])),
         ("conparentid", numbers([0])),
         ("confrelid", numbers([0])),

@@ -165,7 +165,13 @@ pub fn descriptions(snapshot: &Snapshot) -> Columns {
 
 /// In PostgreSQL a view's query is a rule. Here that has the oid of its view.
 pub fn view_rules(snapshot: &Snapshot) -> Columns {
-    let oids = numbers(snapshot.relations.iter().filter(|(_, it)| it.is_view).map(|(oid, _)| *oid));
+    let oids = numbers(
+        snapshot
+            .relations
+            .iter()
+            .filter(|(_, it)| snapshot.query_of(it).is_some())
+            .map(|(oid, _)| *oid),
+    );
     vec![
         ("oid", oids.clone()),
         ("ev_class", oids),
@@ -179,8 +185,8 @@ pub fn view_rules(snapshot: &Snapshot) -> Columns {
 /// From the rule of each view to the view itself, and to what it reads. dbt learns from these what `CASCADE` drops.
 pub fn dependencies(snapshot: &Snapshot) -> Columns {
     let all = snapshot.relations.iter().flat_map(|(view, it)| {
-        let read = snapshot.entry(it).into_iter().flat_map(|entry| entry.references());
-        let own = it.is_view.then_some((*view, *view, "i"));
+        let read = snapshot.query_of(it).into_iter().flat_map(|entry| entry.references());
+        let own = snapshot.query_of(it).map(|_| (*view, *view, "i"));
         own.into_iter().chain(read.filter_map(|id| Some((*view, snapshot.oid_of(id)?, "n"))))
     });
     let (views, read, kinds): (Vec<_>, Vec<_>, Vec<_>) = all.multiunzip();

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use pivotwell_catalog::{
-    Actor, Constraints, Directory, Layout, Principal, RelationEntry, RelationId, RelationKind,
-    RoleId, SchemaEntry, WrittenName,
+    Actor, Check, Constraints, Directory, Layout, Principal, RelationEntry, RelationId,
+    RelationKind, RoleId, SchemaEntry, WrittenName,
 };
 use pivotwell_dialect::{CATALOG, StartTimes, to_error};
 use pivotwell_protocol::{Error, Format, Identity, Result};
@@ -92,6 +92,8 @@ pub struct Snapshot {
     pub namespaces: BTreeMap<i32, (String, Option<SchemaEntry>)>,
     /// By their oids, each with its name: those that the user acts for, and the owners of what they see.
     pub roles: BTreeMap<i32, (String, RoleId)>,
+    /// By their oids, each with that of its table.
+    pub checks: BTreeMap<i32, (i32, Check)>,
     relation_oids: BTreeMap<RelationId, i32>,
 }
 
@@ -112,6 +114,7 @@ impl Snapshot {
             directory: directory.clone(),
             namespaces: BUILT_IN_NAMESPACES.map(|(oid, name)| (oid, (name.into(), None))).into(),
             roles: BTreeMap::from([(OWNER, (CATALOG.to_owned(), RoleId::CLUSTER))]),
+            checks: BTreeMap::new(),
             relation_oids: BTreeMap::new(),
         };
         for user in directory.users.all() {
@@ -171,7 +174,17 @@ impl Snapshot {
             }
         }
         directory.relations().try_for_each(|entry| self.add_named_index(entry))?;
-        keyed.into_iter().try_for_each(|(oid, constraints)| self.add_keys(oid, constraints))
+        keyed.into_iter().try_for_each(|(oid, constraints)| self.add_keys(oid, constraints))?;
+        for (table, relation) in &self.relations {
+            for check in &relation.layout.checks {
+                let first = free_oid(&format!("check {table} {}", check.name), &self.checks);
+                let is_free =
+                    |oid: &i32| !self.relations.contains_key(oid) && !self.checks.contains_key(oid);
+                self.checks
+                    .insert((first..).find(is_free).unwrap_or(first), (*table, check.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// Does nothing unless `entry` is an index of a table that is shown.
@@ -274,6 +287,12 @@ impl Snapshot {
 
     pub fn entry(&self, relation: &Relation) -> Option<&RelationEntry> {
         relation.id.map(|id| self.directory.relation_by_id(id))
+    }
+
+    /// The view that has its query, if it is a view of either kind.
+    pub fn query_of(&self, relation: &Relation) -> Option<&RelationEntry> {
+        let entry = self.entry(relation)?;
+        if relation.is_view { Some(entry) } else { self.directory.query_of(entry) }
     }
 
     pub fn role(&self, name: &str) -> Option<i32> {

@@ -236,6 +236,7 @@ fn classes(snapshot: &Snapshot) -> Columns {
     let kind_and_method = |relation: &Relation| match relation {
         Relation { key: Some(_), .. } => ("i", BTREE),
         Relation { is_view: true, .. } => ("v", 0),
+        _ if snapshot.query_of(relation).is_some() => ("m", HEAP),
         _ => ("r", HEAP),
     };
     vec![
@@ -245,6 +246,7 @@ fn classes(snapshot: &Snapshot) -> Columns {
         ("relowner", numbers(all().map(|it| it.owner))),
         ("relkind", texts(all().map(|it| kind_and_method(it).0))),
         ("relam", numbers(all().map(|it| kind_and_method(it).1))),
+        ("relchecks", numbers(all().map(|it| it.layout.checks.len() as i64))),
         ("relhasindex", numbers(all().map(|it| it.has_keys))),
         ("reltuples", numbers(all().map(|it| it.rows as i64))),
         ("relnatts", numbers(all().map(|it| it.schema.fields().len() as i64))),

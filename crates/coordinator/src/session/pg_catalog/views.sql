@@ -13,6 +13,13 @@ SELECT n.nspname AS schemaname, c.relname AS viewname, pg_get_userbyid(c.relowne
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'v';
 
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT n.nspname AS schemaname, c.relname AS matviewname,
+       pg_get_userbyid(c.relowner) AS matviewowner, NULL::text AS tablespace,
+       c.relhasindex AS hasindexes, true AS ispopulated, pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'm';
+
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT n.nspname AS schemaname, t.relname AS tablename, c.relname AS indexname,
        NULL::text AS tablespace, pg_get_indexdef(c.oid) AS indexdef
@@ -62,7 +69,8 @@ FROM pg_namespace;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
-       CASE c.relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
+       CASE c.relkind WHEN 'v' THEN 'VIEW' WHEN 'm' THEN 'MATERIALIZED VIEW'
+            ELSE 'BASE TABLE' END AS table_type,
        NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
        NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema,
        NULL::text AS user_defined_type_name, 'NO' AS is_insertable_into, 'NO' AS is_typed,
@@ -142,12 +150,18 @@ CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
        k.conname AS constraint_name, current_database() AS table_catalog,
        n.nspname AS table_schema, t.relname AS table_name,
-       CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'UNIQUE' END AS constraint_type,
+       CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'c' THEN 'CHECK' ELSE 'UNIQUE' END AS constraint_type,
        'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced,
        CASE k.contype WHEN 'u' THEN 'YES' END AS nulls_distinct
 FROM pg_constraint k
 JOIN pg_class t ON t.oid = k.conrelid
 JOIN pg_namespace n ON n.oid = t.relnamespace;
+
+CREATE VIEW information_schema.check_constraints AS
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+       k.conname AS constraint_name, substr(pg_get_constraintdef(k.oid), 7) AS check_clause
+FROM pg_constraint k JOIN pg_namespace n ON n.oid = k.connamespace
+WHERE k.contype = 'c';
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,

@@ -4,6 +4,7 @@ use arrow::array::RecordBatch;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use pivotwell_catalog::{Altered, Layout, Need, Refill, TableDefinition, conflict};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::tables::{Alteration, Creation, Insertion, Source, written_name};
@@ -26,6 +27,17 @@ impl Request {
             return Ok(None);
         };
         directory.authorize(&who, entry, Need::Ownership)?;
+        let is_of_an_index = |it: &ast::AlterTableOperation| {
+            use ast::AlterTableOperation::{AddConstraint, DropConstraint};
+            matches!(
+                it,
+                AddConstraint { constraint: ast::TableConstraint::Unique(_), .. }
+                    | DropConstraint { .. }
+            )
+        };
+        if !alter.operations.iter().all(is_of_an_index) {
+            entry.check_changeable()?;
+        }
         let name = directory.name_of(entry).to_string();
         let (old, layout) = self.host.tables.stored_table(&name)?;
         directory.entry_of(&old).ok_or_else(|| conflict(&name))?;
@@ -45,6 +57,7 @@ impl Request {
                             .await
                             .map_err(Error::unlocated)?;
                         alteration.add_column(&definition, &layout, value)?;
+                        alteration.add_checks(&Alteration::table_of(column_def), &self.origin())?;
                     }
                 }
                 ast::AlterTableOperation::AlterColumn {
@@ -59,6 +72,14 @@ impl Request {
                     let (definition, layout) = self.table_of(&column, &alteration).await?;
 
                     alteration.change_type(column_name, &definition, &layout)?;
+                }
+                ast::AlterTableOperation::AddConstraint {
+                    constraint: check @ ast::TableConstraint::Check(_),
+                    not_valid: false,
+                } => {
+                    let table = CreateTableBuilder::new(alter.name.clone());
+                    let table = table.constraints(vec![check.clone()]).build();
+                    alteration.add_checks(&table, &self.origin())?;
                 }
                 other => alteration.apply(other)?,
             }

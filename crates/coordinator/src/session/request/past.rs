@@ -88,6 +88,7 @@ impl Request {
         let (directory, who) = (self.host.tables.directory()?, self.principal()?);
         let entry = directory.find(&who, table)?;
         directory.authorize(&who, entry, Need::Ownership)?;
+        entry.check_changeable()?;
         let name = directory.name_of(entry);
         let as_of = |time: &str| {
             query(&format!("SELECT * FROM {} FOR SYSTEM_TIME AS OF ({time}\n)", name.to_sql()))

@@ -57,6 +57,9 @@ impl Request {
         if let Command::Load(load) = &self.statement.command {
             return self.plan_load(&Load::clone(load)).await.map(Some);
         }
+        if let Command::Fill(filling) = self.statement.command.clone() {
+            return self.plan_filling(&filling).await;
+        }
         if let Command::Restore(restore) = self.statement.command.clone() {
             return self.plan_restore(&restore).await.map(Some);
         }
@@ -116,7 +119,7 @@ impl Request {
         Ok(SentWrite { creates: None, layout: insertion.layout, rows, ..Default::default() })
     }
 
-    async fn plan_creation(
+    pub(super) async fn plan_creation(
         &mut self,
         creation: Creation,
         source: Source,
@@ -136,6 +139,9 @@ impl Request {
         let Planned { state, plan, schema, .. } = self.optimize(state, written.clone())?;
         let replaced = replace.then(|| self.host.tables.stored_table(name).ok()).flatten();
         let (definition, layout) = creation.define(&written, &schema, replaced.map(|it| it.1))?;
+        if matches!(source, Source::Query(_)) && !layout.checks.is_empty() {
+            return Err(Error::unsupported("CHECK without a list of columns"));
+        }
         let rows = match source {
             Source::Query(_) => {
                 let plan = match as_stored(written, schema.fields(), definition.schema.fields())? {
@@ -146,7 +152,11 @@ impl Request {
                 let plan = with_own_spaces(plan, has_no_width).map_err(to_error)?;
                 Some(lower(&plan, &state).await?)
             }
-            Source::Listed { rows: None, .. } => None,
+            Source::Listed { rows: None, .. } => {
+                Insertion::into_new(definition.clone(), layout.clone())
+                    .conditions()
+                    .map(|_| None)?
+            }
             Source::Listed { rows: Some(mut rows), .. } => {
                 let mut insertion = Insertion::into_new(definition.clone(), layout.clone());
                 insertion.prepare_values(&mut rows);
@@ -213,7 +223,8 @@ impl Request {
         let defaults = self.defaults(insertion, plan.schema().fields().len()).await?;
         let existing = self.existing_rows(insertion).await?;
         let reads_table = existing.is_some();
-        let plan = insertion.check_keys(insertion.assign(plan, defaults)?, existing)?;
+        let plan = insertion.check_rows(insertion.assign(plan, defaults)?, 0, None)?;
+        let plan = insertion.check_keys(plan, existing)?;
         let Planned { state, plan, .. } = self.optimize(state, plan)?;
         let lowered = lower(&plan, &state).await?;
         if reads_table { self.hidden_unless_readable(lowered, insertion) } else { Ok(lowered) }

@@ -25,6 +25,9 @@ pub struct CreateView {
 /// `None` if the statement creates something else.
 pub(super) fn parse(parser: &mut Parser, piece: &Piece) -> Result<Option<Command>> {
     parser.advance_token();
+    if parser.parse_keywords(&[K::MATERIALIZED, K::VIEW]) {
+        return super::materialized::parse_create(parser, piece).map(Some);
+    }
     let replace = parser.parse_keywords(&[K::OR, K::REPLACE]);
     let temporary = parser.parse_one_of_keywords(&[K::TEMP, K::TEMPORARY]).is_some();
     if !parser.parse_keyword(K::VIEW) {

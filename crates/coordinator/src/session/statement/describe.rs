@@ -1,7 +1,7 @@
 //! `DESCRIBE`, and each `SHOW` that is about the catalog. All but one are queries of `pg_catalog`.
 
 use pivotwell_catalog::WrittenName;
-use pivotwell_dialect::quote_identifier;
+use pivotwell_dialect::quote_name;
 use pivotwell_protocol::Result;
 
 use super::{Command, Place, Statement};
@@ -37,6 +37,8 @@ pub(super) fn parse(piece: &Piece) -> Result<Option<Statement>> {
         words.form = "SHOW CREATE {TABLE | VIEW | MATERIALIZED VIEW} name.";
         let _ = words.take("TABLE") || words.take("VIEW") || words.take("MATERIALIZED VIEW");
         format!("SELECT pg_get_tabledef({}) AS create_statement", oid_of(&words.relation()?))
+    } else if words.take("SHOW DATABASES") {
+        "SELECT current_database() AS database_name".into()
     } else if words.take("SHOW SCHEMAS") {
         words.form = "SHOW SCHEMAS.";
         format!(
@@ -46,7 +48,7 @@ pub(super) fn parse(piece: &Piece) -> Result<Option<Statement>> {
     } else if words.take("SHOW TABLES") {
         words.form = "SHOW TABLES [FROM schema].";
         let wanted = match words.take("FROM") || words.take("IN") {
-            true => format!("= {}::regnamespace::text", text(&quote_identifier(&words.name()?))),
+            true => format!("= {}::regnamespace::text", text(&quote_name(&words.name()?))),
             false => format!("NOT IN {BUILT_IN}"),
         };
         format!(
@@ -62,7 +64,7 @@ pub(super) fn parse(piece: &Piece) -> Result<Option<Statement>> {
 }
 
 fn oid_of(WrittenName { schema, name }: &WrittenName) -> String {
-    let parts = Vec::from_iter(schema.iter().chain([name]).map(|it| quote_identifier(it)));
+    let parts = Vec::from_iter(schema.iter().chain([name]).map(|it| quote_name(it)));
     format!("{}::regclass", text(&parts.join(".")))
 }
 

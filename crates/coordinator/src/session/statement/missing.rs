@@ -52,6 +52,8 @@ pub(super) fn other(tokens: &[Token]) -> Error {
         "EXPLAIN" => Error::unsupported("EXPLAIN of anything but a query").with_hint(
             "Explain the query inside it. Once a write has run, the console shows its plan.",
         ),
+        "CREATE MATERIALIZED" => Error::unsupported("this form of CREATE MATERIALIZED VIEW")
+            .with_hint("It cannot be temporary, or replace another. Drop that first."),
         "DECLARE" => Error::unsupported("this form of DECLARE")
             .with_hint("Write DECLARE name CURSOR [WITH HOLD] FOR query. There are no variables."),
         what => Error::unsupported(what).with_hint("docs/sql.md lists the statements."),

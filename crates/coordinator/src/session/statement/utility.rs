@@ -31,6 +31,7 @@ pub(super) fn parse(piece: &Piece) -> Result<Option<Command>> {
         "RESTORE" => |parser, piece| {
             super::restore::parse(parser, piece).map(|it| Some(Command::Restore(it)))
         },
+        "REFRESH" => |parser, _| super::materialized::parse_refresh(parser).map(Some),
         "UNLISTEN" => |parser, _| unlisten(parser).map(Some),
         "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END"
         | "ROLLBACK" | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),

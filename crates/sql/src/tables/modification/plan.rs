@@ -8,11 +8,10 @@ use datafusion::logical_expr::{
     Case, Expr, Filter, LogicalPlan, LogicalPlanBuilder, SubqueryAlias, TableScan, ident, lit,
 };
 use itertools::Itertools;
-use pivotwell_dialect::BaseType::{Byte, Name, Varchar};
 use pivotwell_dialect::algebra::{
     columns, extend, filter, join, named, number_rows, project, take,
 };
-use pivotwell_dialect::{PROVISIONAL, SqlType, apart_from, raise, type_as_written, with_type};
+use pivotwell_dialect::{PROVISIONAL, apart_from, raise, type_as_written};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::{Action, Effect, Match, Modification, Verb};
@@ -66,6 +65,11 @@ impl Modification {
             rows = filter(rows, vec![ident(PARTNER).eq(lit(1_i64))]);
         }
         rows = self.with_new_values(self.with_actions(rows, &items)?, &items, defaults)?;
+        if self.actions.iter().any(Action::stores) {
+            let (first, is_stored) =
+                (rows.schema().fields().len() - self.width(), self.takes(Action::stores));
+            rows = self.target.check_rows(rows, first, is_stored.as_ref()).map_err(raise)?;
+        }
         rows = self.check_each_row_changed_once(rows)?;
         if returned.is_empty() {
             rows =
@@ -78,12 +82,8 @@ impl Modification {
         }
         if !returned.is_empty() {
             // The table's columns come first. `RETURNING` reads the new values under their names.
-            let mut new = self.hidden(NEW).into_iter().enumerate().map(|(column, new)| {
-                match SqlType::of(self.target.field(column)) {
-                    own if matches!(own.base, Varchar | Name | Byte) => with_type(new, own),
-                    _ => new,
-                }
-            });
+            let mut new =
+                (0..).zip(self.hidden(NEW)).map(|(at, it)| self.target.as_declared(it, at));
             let redefined =
                 |it: Column| new.next().map_or(it.clone().into(), |new| named(new, &it));
             let values = rows.schema().columns().into_iter().map(redefined).collect();

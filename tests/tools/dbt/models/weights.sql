@@ -1,0 +1,2 @@
+{{ config(materialized='materialized_view') }}
+SELECT sum(kg) AS kg FROM {{ ref('by_depot') }}
