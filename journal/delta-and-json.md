@@ -6,6 +6,8 @@ features that a reader must know, so a new one is refused and never misread. The
 positions and renamed columns needed nothing new. A query lists the log from the last version that it knows, and reads only the new commits.
 The log's bounds of each file are not used, so only partitions and footers rule out rows.
 
+A join of 4 million rows with 200,000 took 0.41 s of processor time over Delta, and the same over its files as plain Parquet (medians of 15, in the quick build on a loaded machine).
+
 The tests' tables are written and read back by `deltalake`. It writes no deletion vectors, so the tests make those by the specification,
 and `deltalake` reads them as the referee. No table of Spark's or Databricks' was tried.
 

@@ -152,6 +152,8 @@ statement ended in 53200. A cell has the count of statements, and the highest pe
 | `scripts/python -m tests.fuzz.iceberg --histories 60 --seed 300` | The same | 2,160 answers equal `pyiceberg`'s, on 35 tables of version 1 and 25 of version 2. None differed, and none was refused. |
 | `scripts/python -m tests.fuzz.bounds --tables 500` | `04ec5247` | Stopped in its 398th table. None of 39,753 filters gave other rows: 19,906 on a disk, 9,872 in a bucket and 9,975 on Iceberg. |
 | `scripts/python -m tests.checker.writes.remote --seconds 150` | `eee2f96` | A coordinator and three workers on four virtual machines, which lost power 13 times: 8 times one, and 5 times all. 1,334 writes and 916 reads, and every promise held. |
+| `scripts/python -m tests.fuzz.borrowed --cases 100000`, seeds 8301 and 8302 | Before and with sql54 | The first found [sql54](bugs/sql54-hours-in-a-zone-that-shifts-by-half.md) six times, and the second nothing. |
+| `scripts/python -m tests.fuzz.loading`, 1,200 rounds from seed 830000 and 700 from 840000 | Before and with cli50 | The first found [cli50](bugs/cli50-parameters-and-ingestion-disagreed.md), and the second nothing in 112,000 rows. |
 
 ## Transactions and parameters
 
