@@ -95,6 +95,10 @@ impl Destination for Table {
         &self.target.row_order
     }
 
+    fn sample_rows(&self) -> Option<usize> {
+        self.target.sample_rows
+    }
+
     fn place(&self) -> InputPlace {
         self.place
     }

@@ -11,6 +11,7 @@ mod pages;
 mod series;
 mod shape;
 mod strays;
+pub mod summary;
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -41,6 +42,7 @@ use self::encodings::FirstRows;
 use self::pages::TightPages;
 use self::series::FileSeries;
 use self::strays::StraySplitter;
+use self::summary::{MOST_SUMMARIZED_COLUMNS, PackedSummary, Summary};
 use crate::csv::{Print, encode_header, encode_rows};
 use crate::intervals::Form;
 use pivotwell_runtime::batch::cast_strictly;
@@ -90,6 +92,11 @@ pub trait Destination: Send + Sync {
         &RowOrder::Kept
     }
 
+    /// Set if the rows are to be summarized, with a sample of up to so many.
+    fn sample_rows(&self) -> Option<usize> {
+        None
+    }
+
     fn place(&self) -> InputPlace {
         InputPlace::default()
     }
@@ -129,6 +136,9 @@ pub async fn write_files(
     let (mut files, mut written) = (series(), Vec::new());
     let sets_apart = *destination.row_order() == RowOrder::StraysApart;
     let mut splitter = sets_apart.then(|| StraySplitter::new(&schema, context.memory_pool()));
+    let sample_rows =
+        destination.sample_rows().filter(|_| schema.fields().len() <= MOST_SUMMARIZED_COLUMNS);
+    let mut summary = sample_rows.map(|rows| Summary::new(&schema, rows)).transpose()?;
     let mut batches = Some(Box::pin(batches.peekable()));
     while let Some(input) = &mut batches {
         let batch = match input.try_next().await? {
@@ -138,6 +148,7 @@ pub async fn write_files(
         if let Some(batch) = &batch {
             let new = batch.project(&new_columns)?;
             check_no_nul(&new, new.schema_ref()).map_err(|error| raise(Failure::Query(error)))?;
+            summary.iter_mut().try_for_each(|summary| summary.observe(batch))?;
         }
         let is_last = match &batch {
             Some(batch) => {
@@ -161,7 +172,9 @@ pub async fn write_files(
         }
     }
     written.append(&mut files.written);
-    let encoded = written.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>();
+    let mut summary = summary.filter(|_| !written.is_empty()).map(Summary::pack).transpose()?;
+    let encoded = written.iter().map(|file| postcard::to_stdvec(&(file, summary.take())));
+    let encoded = encoded.collect::<Result<Vec<_>, _>>();
     let encoded = encoded.map_err(|cause| DataFusionError::Internal(cause.to_string()))?;
     Ok(RecordBatch::try_new(result, vec![Arc::new(BinaryArray::from_iter_values(encoded))])?)
 }
@@ -173,8 +186,10 @@ fn size_of_pool(pool: &dyn MemoryPool) -> usize {
     }
 }
 
-/// The files that a batch of the result names.
-pub fn written_files(batch: &RecordBatch) -> Result<Vec<WrittenFile>, Error> {
+/// The files that a batch of the result names. A slice's first file may have the summary of all its rows.
+pub fn written_files(
+    batch: &RecordBatch,
+) -> Result<Vec<(WrittenFile, Option<PackedSummary>)>, Error> {
     let column = batch.columns().first().and_then(|column| column.as_binary_opt::<i32>());
     let column = column.ok_or_else(|| Error::internal("a write yielded rows, not files"))?;
     let decode = |row: Option<&[u8]>| postcard::from_bytes(row.unwrap_or_default());

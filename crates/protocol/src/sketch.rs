@@ -30,21 +30,24 @@ pub struct HotBucket {
 
 pub const HOT_BUCKET_DIVISOR: u64 = 64;
 
-/// A mergeable count of distinct hashes, good to about 3%.
+/// Good to about 3%.
+pub type Distinct = DistinctSketch<10>;
+/// Good to about 1.6%, for a table's statistics.
+pub type FineDistinct = DistinctSketch<12>;
+
+/// A mergeable count of distinct hashes, in two to the power of `PRECISION` registers.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<u8>", into = "Vec<u8>")]
-pub struct Distinct(HyperLogLog);
+pub struct DistinctSketch<const PRECISION: u8>(HyperLogLog);
 
-const PRECISION: u8 = 10;
-
-impl Default for Distinct {
+impl<const PRECISION: u8> Default for DistinctSketch<PRECISION> {
     fn default() -> Self {
         Self(HyperLogLog::seeded(PRECISION, 0))
     }
 }
 
-impl From<Distinct> for Vec<u8> {
-    fn from(distinct: Distinct) -> Self {
+impl<const PRECISION: u8> From<DistinctSketch<PRECISION>> for Vec<u8> {
+    fn from(distinct: DistinctSketch<PRECISION>) -> Self {
         // Most outputs of a selective scan are empty, and so are their sketches.
         let registers = distinct.0.parts().0;
         registers[..registers.iter().rposition(|&rank| rank > 0).map_or(0, |last| last + 1)]
@@ -52,7 +55,7 @@ impl From<Distinct> for Vec<u8> {
     }
 }
 
-impl From<Vec<u8>> for Distinct {
+impl<const PRECISION: u8> From<Vec<u8>> for DistinctSketch<PRECISION> {
     fn from(mut registers: Vec<u8>) -> Self {
         registers.resize(1 << PRECISION, 0);
         registers.iter_mut().for_each(|rank| *rank = (*rank).min(63));
@@ -63,7 +66,7 @@ impl From<Vec<u8>> for Distinct {
     }
 }
 
-impl Distinct {
+impl<const PRECISION: u8> DistinctSketch<PRECISION> {
     #[inline]
     pub fn insert(&mut self, hash: u64) {
         // The rows of one slice often share their top bits, which chose their bucket.
@@ -86,13 +89,13 @@ impl Distinct {
     }
 }
 
-impl PartialEq for Distinct {
+impl<const PRECISION: u8> PartialEq for DistinctSketch<PRECISION> {
     fn eq(&self, other: &Self) -> bool {
         self.0.iter().eq(other.0.iter())
     }
 }
 
-impl std::fmt::Debug for Distinct {
+impl<const PRECISION: u8> std::fmt::Debug for DistinctSketch<PRECISION> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "~{:.0}", self.estimate())
     }

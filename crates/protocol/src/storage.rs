@@ -154,6 +154,8 @@ pub struct TableTarget {
     pub table: String,
     pub copies: usize,
     pub row_order: RowOrder,
+    /// Set if each task is to summarize its rows for `ANALYZE`, with a sample of up to so many.
+    pub sample_rows: Option<usize>,
 }
 
 /// How a task arranges its rows in files.

@@ -4,6 +4,7 @@
 //! exchange counts.
 
 mod analyze;
+mod loads;
 mod resize;
 
 use arrow::datatypes::{DataType, Schema};
@@ -11,11 +12,12 @@ use pivotwell_catalog::{ColumnStatistics, Statistics, Table};
 use pivotwell_protocol::{Bytes, Rows};
 
 pub(crate) use analyze::analyze;
+pub(crate) use loads::Loads;
 pub(crate) use resize::resize;
 
 /// The bytes of a string's view, and the longest string that fits inside one.
 const VIEW_BYTES: f64 = 16.0;
-const INLINE_BYTES: f64 = 12.0;
+const INLINE_BYTES: f64 = pivotwell_formats::write::summary::INLINE_BYTES as f64;
 
 /// What is known without reading a row. `value_bytes` has each field's total in the files.
 pub(crate) fn from_footers(

@@ -101,6 +101,7 @@ struct Shared {
     other_schemas: Arc<RwLock<BTreeMap<String, Arc<dyn SchemaProvider>>>>,
     stored: Arc<OnceLock<Arc<dyn StoredFiles>>>,
     notes: Arc<health::Notes>,
+    loads: Arc<crate::statistics::Loads>,
     /// By the table's id.
     remembered: Arc<Mutex<HashMap<i64, Arc<Remembered>>>>,
     /// See [`Tables::leave_out`]. Each transaction has its own.
@@ -121,6 +122,7 @@ impl Tables {
             other_schemas,
             stored: Arc::default(),
             notes: Arc::default(),
+            loads: Arc::default(),
             remembered: Arc::default(),
             left_out: Arc::default(),
         })))

@@ -226,6 +226,7 @@ fn a_commit_takes_its_files_over_from_the_manifest_of_its_write() {
         };
         for parts in [[3, 4], [4, 5]] {
             let target = TableTarget {
+                sample_rows: None,
                 write: WRITE,
                 table: "t".into(),
                 copies: 1,

@@ -3,6 +3,7 @@
 use arrow::datatypes::SchemaRef;
 use pivotwell_dialect::to_error;
 use pivotwell_executor::compile::changes::ChangeReport;
+use pivotwell_formats::write::summary::Summary;
 use pivotwell_protocol::{Bytes, Result, Rows};
 use pivotwell_snapshot::{Deletions, RowSet, WrittenFile};
 use pivotwell_sql::tables::Verb;
@@ -18,6 +19,7 @@ pub struct ChangedRows {
     /// Of the `files`.
     pub rows_written: Rows,
     pub size: Bytes,
+    pub summary: Option<Summary>,
     /// The positions of the rows that are updated or deleted.
     pub old_rows: RowSet,
     /// How many changes have named one of those.
@@ -36,6 +38,10 @@ impl ChangedRows {
     ) -> Result<()> {
         let returned = match report {
             ChangeReport::Files(files) => {
+                let (files, summaries): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+                for summary in summaries.iter().flatten() {
+                    summary.add_to(&mut self.summary).map_err(to_error)?;
+                }
                 self.rows_written += files.iter().map(WrittenFile::rows).sum::<Rows>();
                 self.size += files.iter().map(|it| it.file.size).sum::<Bytes>();
                 self.files.extend(files);

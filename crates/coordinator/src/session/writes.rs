@@ -194,9 +194,15 @@ impl Writer {
             if let Change::Merge { sorted: Some(_), .. } = change {
                 file_schema = with_former_position(&file_schema);
             }
-            let order = match &change {
-                Change::Merge { merged, .. } => order_of_compaction(merged.files()),
-                _ => RowOrder::StraysApart,
+            let target = match (&change, &modifying) {
+                (Change::Merge { merged, .. }, _) => {
+                    write.target(order_of_compaction(merged.files()))
+                }
+                (Change::Create { .. }, _) => write.target_of_load(),
+                (Change::Append(table), None) if table.statistics.rows == Rows(0) => {
+                    write.target_of_load()
+                }
+                _ => write.target(RowOrder::StraysApart),
             };
             let new_columns = match (&change, &modifying) {
                 (Change::Merge { .. }, _) => Vec::new(),
@@ -204,7 +210,7 @@ impl Writer {
                 (_, Some(modifying)) => modifying.new_columns.clone(),
                 (_, None) => Vec::from_iter(0..schema.fields().len()),
             };
-            let rows = rows.writing(write.target(order), file_schema, columns, new_columns)?;
+            let rows = rows.writing(target, file_schema, columns, new_columns)?;
             let is_of_use =
                 self.tables.catalog().has_several_statements() && rows.query.is_repeatable();
             written.repeatable = is_of_use.then(|| rows.clone());
@@ -229,6 +235,9 @@ impl Writer {
                     return Err(Error::internal("a compaction has not written each row once"));
                 }
                 _ => {}
+            }
+            if let Some(summary) = changed.summary.take() {
+                self.tables.remember_load(write.id(), summary);
             }
             files = self.sort_strays(&write, change.definition(), &layout, changed.files).await?;
             files = self.interrupt.guard(write.secure(&files)).await?;

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::{Checked, Manifests};
+use pivotwell_formats::write::summary::SAMPLE_ROWS;
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, RowOrder, SqlState,
     Stored, TableTarget, Target, Urgency, WriteId, around, count_zones, take_apart,
@@ -33,6 +34,7 @@ const FOR_A_SILENT_WORKER: Duration = Duration::from_secs(45);
 const LONGEST_TRY: Duration = Duration::from_secs(5);
 /// When most workers are missed at once, the first to return must not be given all of a write.
 const FOR_MOST_WORKERS: Duration = Duration::from_secs(2);
+const FEWEST_SAMPLE_ROWS: usize = 32;
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const COPIES_AT_ONCE: usize = 32;
 /// A transaction has one for each of its statements.
@@ -78,8 +80,13 @@ impl Storage {
         }
         let mut writes = self.0.writes.lock();
         let write = WriteId { epoch: writes.epoch, number: writes.next };
-        let target =
-            TableTarget { write, table: table.to_owned(), copies, row_order: RowOrder::Kept };
+        let target = TableTarget {
+            write,
+            table: table.to_owned(),
+            copies,
+            row_order: RowOrder::Kept,
+            sample_rows: None,
+        };
         writes.next += 1;
         writes.open.insert(write.number, Unlisted { target: target.clone(), files: Vec::new() });
         Ok(Write { storage: self.clone(), target, checked_at: AtomicU64::new(0) })
@@ -136,12 +143,21 @@ impl DiskRegistry {
 }
 
 impl Write {
-    pub fn id(&self) -> WriteId {
-        self.target.write
-    }
-
     pub fn target(&self, row_order: RowOrder) -> Target {
         Target::Table(TableTarget { row_order, ..self.target.clone() })
+    }
+
+    /// For the first rows of a table, whose tasks also summarize them. A large load has a task or more on each disk, so
+    /// that their samples together are enough.
+    pub fn target_of_load(&self) -> Target {
+        let disks = self.storage.0.disk_registry.borrow().writable().len();
+        let sample_rows = (2 * SAMPLE_ROWS / disks.max(2)).max(FEWEST_SAMPLE_ROWS);
+        let (row_order, sample_rows) = (RowOrder::StraysApart, Some(sample_rows));
+        Target::Table(TableTarget { row_order, sample_rows, ..self.target.clone() })
+    }
+
+    pub fn id(&self) -> WriteId {
+        self.target.write
     }
 
     /// From the next round until the write ends, these files are repaired, moved and counted as a

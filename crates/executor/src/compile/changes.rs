@@ -22,6 +22,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, stream};
 use pivotwell_dialect::raise;
+use pivotwell_formats::write::summary::PackedSummary;
 use pivotwell_formats::write::written_files;
 use pivotwell_protocol::{Error, Rows};
 use pivotwell_runtime::exec::Batches;
@@ -36,7 +37,7 @@ pub struct ChangeColumns {
 
 #[derive(Serialize, Deserialize)]
 pub enum ChangeReport {
-    Files(Vec<WrittenFile>),
+    Files(Vec<(WrittenFile, Option<PackedSummary>)>),
     /// Of one batch of changes.
     Rows {
         inserted: Rows,

@@ -1,6 +1,7 @@
 //! `ANALYZE`, as ordinary queries: aggregates over every row, and then a random sample.
 //!
-//! So it runs on the workers, within their memory, and survives what any query survives.
+//! So it runs on the workers, within their memory, and survives what any query survives. A table that has just been
+//! [loaded](super::loads) is not read again.
 
 use std::future::Future;
 use std::sync::Arc;
@@ -13,39 +14,52 @@ use datafusion::common::{DataFusionError, ScalarValue, internal_datafusion_err};
 use itertools::Itertools;
 use pivotwell_catalog::{ColumnStatistics, Statistics, Table};
 use pivotwell_dialect::{holds_plain_numeric, quote_identifier};
+use pivotwell_formats::write::summary::{
+    LONGEST_BOUND_BYTES, SAMPLE_BYTES, SAMPLE_ROWS, Summary, is_ordered,
+};
 use pivotwell_protocol::{Error, Result, Rows};
 use rand::seq::SliceRandom;
 
 use super::{VIEW_BYTES, fixed_width, total_bytes};
 
-const SAMPLE_ROWS: usize = 4096;
-const SAMPLE_BYTES: f64 = (2 << 20) as f64;
 /// The first draw is this small, in case the rows are far wider than the catalog believes.
 const TRIAL_ROWS: usize = 64;
 /// Each column's sketch takes memory in every task.
 const COLUMNS_A_QUERY: usize = 64;
-/// A longer least or greatest value is not kept.
-const LONGEST_BOUND_BYTES: usize = 256;
-/// A sketched count this near the number of values is taken to mean that all are distinct.
+/// A sketched count this near the number of values is taken to mean that all are distinct. A load's sketches are
+/// coarser.
 const SKETCH_ERROR: f64 = 0.025;
+const SKETCH_ERROR_OF_A_LOAD: f64 = 0.05;
 
+/// If the table has the rows of one `load`, it asks only for what that does not tell.
 pub(crate) async fn analyze<Answer>(
     table: &Table,
+    load: Option<&Summary>,
     run: &impl Fn(String) -> Answer,
 ) -> Result<Statistics>
 where
     Answer: Future<Output = Result<Vec<RecordBatch>>>,
 {
     let (name, schema) = (table.definition.sql_name(), &table.definition.schema);
-    let (mut rows, mut columns) = (Rows(0), Vec::new());
-    for fields in schema.fields().chunks(COLUMNS_A_QUERY) {
-        let list = fields.iter().flat_map(|field| aggregates(field)).enumerate();
-        let list = list.map(|(at, aggregate)| format!("{aggregate} AS a{at}")).join(", ");
-        let answer = run(format!("SELECT count(*), {list} FROM {name}")).await?;
-        let mut answer = Row::of(&answer).map_err(Error::internal)?;
-        rows = Rows(answer.number().map_err(Error::internal)? as u64);
-        for field in fields {
-            columns.push(read_column(field, rows, &mut answer).map_err(Error::internal)?);
+    let (rows, mut columns) = match load {
+        Some(load) => (load.rows, columns_of_load(schema, load)),
+        None => read_columns(table, run).await?,
+    };
+    let finish = |columns: Vec<_>, sample: RecordBatch| {
+        let sample = (sample.num_rows() > 0).then_some(sample);
+        Statistics { rows, bytes: total_bytes(rows, &columns), columns, sample }
+    };
+    if let Some(drawn) = load.map(Summary::sample).transpose().map_err(Error::internal)?
+        && drawn.num_rows() > 0
+    {
+        let drawn = shuffle(schema, &[drawn], SAMPLE_ROWS).map_err(Error::internal)?;
+        measure_in_sample(&mut columns, &drawn);
+        let wanted = affordable_rows(&columns);
+        if drawn.num_rows() >= wanted / 2 {
+            return Ok(finish(
+                columns,
+                shuffle(schema, &[drawn], wanted).map_err(Error::internal)?,
+            ));
         }
     }
 
@@ -58,8 +72,70 @@ where
         measure_in_sample(&mut columns, &sample);
         wanted = affordable_rows(&columns);
     }
-    let sample = (sample.num_rows() > 0).then_some(sample);
-    Ok(Statistics { rows, bytes: total_bytes(rows, &columns), columns, sample })
+    Ok(finish(columns, sample))
+}
+
+async fn read_columns<Answer>(
+    table: &Table,
+    run: &impl Fn(String) -> Answer,
+) -> Result<(Rows, Vec<ColumnStatistics>)>
+where
+    Answer: Future<Output = Result<Vec<RecordBatch>>>,
+{
+    let (name, mut rows, mut columns) = (table.definition.sql_name(), Rows(0), Vec::new());
+    for fields in table.definition.schema.fields().chunks(COLUMNS_A_QUERY) {
+        let list = fields.iter().flat_map(|field| aggregates(field)).enumerate();
+        let list = list.map(|(at, aggregate)| format!("{aggregate} AS a{at}")).join(", ");
+        let answer = run(format!("SELECT count(*), {list} FROM {name}")).await?;
+        let mut answer = Row::of(&answer).map_err(Error::internal)?;
+        rows = Rows(answer.number().map_err(Error::internal)? as u64);
+        for field in fields {
+            let counts = read_column(field, &mut answer).map_err(Error::internal)?;
+            columns.push(counts.into_statistics(field, rows, SKETCH_ERROR));
+        }
+    }
+    Ok((rows, columns))
+}
+
+fn columns_of_load(schema: &SchemaRef, load: &Summary) -> Vec<ColumnStatistics> {
+    let columns =
+        schema.fields().iter().zip(&load.columns).enumerate().map(|(at, (field, column))| {
+            let counts = Counts {
+                values: column.values as f64,
+                distinct: is_ordered(field.data_type()).then(|| column.distinct.estimate().round()),
+                range: load.range(at),
+                long_bytes: column.long_bytes as f64,
+            };
+            counts.into_statistics(field, load.rows, SKETCH_ERROR_OF_A_LOAD)
+        });
+    columns.collect()
+}
+
+/// Of all of a column's values.
+#[derive(Default)]
+struct Counts {
+    values: f64,
+    distinct: Option<f64>,
+    range: Option<(ScalarValue, ScalarValue)>,
+    long_bytes: f64,
+}
+
+impl Counts {
+    /// The width is left at 0 where it takes a sample to tell.
+    fn into_statistics(self, field: &Field, rows: Rows, sketch_error: f64) -> ColumnStatistics {
+        let (Self { values, distinct, range, long_bytes }, rows) = (self, rows.0 as f64);
+        let rounded_up =
+            |sketched| if sketched >= values * (1.0 - sketch_error) { values } else { sketched };
+        ColumnStatistics {
+            null_share: (rows - values) / rows.max(1.0),
+            distinct: distinct.map(rounded_up),
+            range: range.filter(|(min, max)| is_useful_bound(min) && is_useful_bound(max)),
+            width: match field.data_type() {
+                DataType::Utf8View => VIEW_BYTES + long_bytes / rows.max(1.0),
+                other => fixed_width(other).unwrap_or(0.0),
+            },
+        }
+    }
 }
 
 /// What is asked about a column, in the order in which [`read_column`] reads the answers.
@@ -80,35 +156,17 @@ fn aggregates(field: &Field) -> Vec<String> {
     list
 }
 
-fn is_ordered(data_type: &DataType) -> bool {
-    use DataType::*;
-    data_type.is_primitive() || matches!(data_type, Boolean | Utf8View | BinaryView)
-}
-
-/// The width is left at 0 where it takes a sample to tell.
-fn read_column(
-    field: &Field,
-    rows: Rows,
-    answer: &mut Row,
-) -> Result<ColumnStatistics, DataFusionError> {
-    let (data_type, rows) = (field.data_type(), rows.0 as f64);
-    let values = answer.number()?;
-    let mut column = ColumnStatistics {
-        null_share: (rows - values) / rows.max(1.0),
-        width: fixed_width(data_type).unwrap_or(0.0),
-        ..ColumnStatistics::default()
-    };
+fn read_column(field: &Field, answer: &mut Row) -> Result<Counts, DataFusionError> {
+    let (data_type, mut counts) =
+        (field.data_type(), Counts { values: answer.number()?, ..Counts::default() });
     if is_ordered(data_type) {
-        let sketched = answer.number()?;
-        let all_distinct = sketched >= values * (1.0 - SKETCH_ERROR);
-        column.distinct = Some(if all_distinct { values } else { sketched });
-        let (min, max) = (answer.value(data_type)?, answer.value(data_type)?);
-        column.range = (is_useful_bound(&min) && is_useful_bound(&max)).then_some((min, max));
+        counts.distinct = Some(answer.number()?);
+        counts.range = Some((answer.value(data_type)?, answer.value(data_type)?));
     }
     if *data_type == DataType::Utf8View {
-        column.width = VIEW_BYTES + answer.number()? / rows.max(1.0);
+        counts.long_bytes = answer.number()?;
     }
-    Ok(column)
+    Ok(counts)
 }
 
 fn is_useful_bound(value: &ScalarValue) -> bool {
@@ -120,7 +178,7 @@ fn is_useful_bound(value: &ScalarValue) -> bool {
 }
 
 fn affordable_rows(columns: &[ColumnStatistics]) -> usize {
-    ((SAMPLE_BYTES / super::row_width(columns)) as usize).clamp(1, SAMPLE_ROWS)
+    ((SAMPLE_BYTES as f64 / super::row_width(columns)) as usize).clamp(1, SAMPLE_ROWS)
 }
 
 /// Draws somewhat more than `wanted`. The limit is far enough above that to cut only a table that

@@ -9,7 +9,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_catalog::{Actor, Need, Table, WrittenName, conflict};
 use pivotwell_dialect::{CATALOG, folded};
-use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
+use pivotwell_formats::write::summary::Summary;
+use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState, WriteId};
 
 use super::options::switch;
 use super::{Shared, Tables};
@@ -132,7 +133,8 @@ impl Tables {
             columns.iter().try_for_each(|it| check_column(&table, it))?;
             let analyzing = async {
                 let table = self.pin(table.clone()).await?.table().clone();
-                let found = statistics::analyze(&table, &run).await?;
+                let load = self.summary_of(&table).await?;
+                let found = statistics::analyze(&table, load.as_deref(), &run).await?;
                 self.off_the_runtime(move |it| it.catalog.record_analysis(&table, found)).await
             };
             // One that has gone meanwhile would have taken its statistics with it.
@@ -143,6 +145,20 @@ impl Tables {
             }
         }
         Ok(())
+    }
+
+    /// `ANALYZE` will use the `summary`, for as long as the table has exactly the rows of this write.
+    pub fn remember_load(&self, write: WriteId, summary: Summary) {
+        self.0.loads.remember(write, summary);
+    }
+
+    async fn summary_of(&self, table: &Arc<Table>) -> Result<Option<Arc<Summary>>> {
+        if !table.definition.is_stored() || self.0.loads.is_empty() {
+            return Ok(None);
+        }
+        let snapshot = self.files_of(std::slice::from_ref(table)).await?.remove(0);
+        let summary = self.0.loads.summary_of(snapshot.files());
+        Ok(summary.filter(|it| it.describes(&table.definition.schema)))
     }
 
     /// Whether it has been dropped, replaced or altered.

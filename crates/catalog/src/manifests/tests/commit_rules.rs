@@ -225,7 +225,13 @@ fn a_write_whose_files_do_not_commit_keeps_its_manifest() {
         let mut files = written(&[3]);
         files[0].file.stored.as_mut().unwrap().id.write = undone;
         let row_order = Default::default();
-        let target = TableTarget { write: undone, table: "t".into(), copies: 1, row_order };
+        let target = TableTarget {
+            write: undone,
+            table: "t".into(),
+            copies: 1,
+            row_order,
+            sample_rows: None,
+        };
         catalog.manifest_store().hold(&[(target, files)]).unwrap();
 
         let (own, mut commit) = prepare(&catalog, Change::Append(table), 4, [0, 0]);
