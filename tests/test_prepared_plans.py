@@ -42,6 +42,21 @@ def test_written_and_bound_keys_reuse_a_plan(own_cluster, admin):
         assert admin.execute(LOOKUP.format(key)).fetchall() == expected
 
 
+def test_a_plan_outlasts_small_writes_and_sees_their_rows(own_cluster, admin):
+    check_lookups(admin)
+
+    def reuses_after(write: str, key: int, expected: list) -> bool:
+        admin.execute(write)
+        before = plans_reused(own_cluster.coordinator)
+        assert admin.execute(LOOKUP.format(key)).fetchall() == expected
+        return plans_reused(own_cluster.coordinator) > before
+
+    assert reuses_after("INSERT INTO t VALUES (90000, 3)", 90000, [(90000, "w3")])
+    assert reuses_after("UPDATE u SET word = NULL WHERE id = 3", 90000, [(90000, None)])
+    assert reuses_after("DELETE FROM t WHERE id = 5", 5, [])
+    assert not reuses_after("DELETE FROM t WHERE id > 100", 6, [(6, "w12")])
+
+
 def test_a_plan_follows_new_rows_tables_and_views(admin):
     check_lookups(admin)
     with admin.transaction(force_rollback=True):

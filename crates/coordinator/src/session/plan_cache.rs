@@ -2,7 +2,7 @@
 //!
 //! A plan is found by all that its session would tell a sandbox, but for the keys and the time. It is
 //! used only while its [dependencies](pivotwell_sql::tables::remote::Dependencies) hold: the rights, the
-//! views and each table's version. Whatever is doubtful is planned as if there were no cache, so errors
+//! views and each table's version, apart from a stored one's rows. Whatever is doubtful is planned as if there were no cache, so errors
 //! come only from there.
 
 mod pattern;

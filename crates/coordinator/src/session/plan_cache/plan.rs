@@ -57,7 +57,10 @@ impl PreparedPlan {
     /// `tables` must be new.
     pub async fn bind(&self, keys: &[i64], tables: &mut TableServer) -> Option<Lowered> {
         self.dependencies.hold_for(tables).await.then_some(())?;
-        self.with_keys(tables.restore(self.query.clone()).ok()?, keys)
+        let mut lowered = tables.restore(self.query.clone()).ok()?;
+        // A stored table may have other rows by now.
+        lowered.counted.retain(|(table, _)| !table.definition.is_stored());
+        self.with_keys(lowered, keys)
     }
 
     /// `None` if a key is too large for its column.

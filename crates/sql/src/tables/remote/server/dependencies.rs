@@ -8,10 +8,13 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use pivotwell_catalog::{Directory, Table, Views};
-use pivotwell_protocol::{Error, Format};
+use pivotwell_protocol::{Error, Format, Rows};
 
-use super::super::{Question, Reply, Scans};
-use super::{Sent, TableServer, is_sent};
+use super::super::{Pin, Question, Reply, Scans};
+use super::{Sent, TableServer, encode, is_sent};
+
+/// A plan outlasts writes to its stored tables until they have grown or shrunk by one part in so many.
+const ROWS_FOR_A_CHANGED_ROW: u64 = 8;
 
 #[derive(Default)]
 pub struct Dependencies {
@@ -21,7 +24,14 @@ pub struct Dependencies {
     views: Weak<Views>,
     directory: Weak<Directory>,
     tables: HashMap<String, Weak<Table>>,
-    answers: OnceLock<Vec<Bytes>>,
+    answers: OnceLock<Answers>,
+}
+
+#[derive(Clone, Default)]
+struct Answers {
+    exact: Vec<Bytes>,
+    /// Of the stored tables.
+    rows: Vec<Rows>,
 }
 
 impl Dependencies {
@@ -66,25 +76,59 @@ impl Dependencies {
     /// Whether they still hold. If so, `server`, which must be new, can restore the plan.
     pub async fn hold_for(&self, server: &mut TableServer) -> bool {
         let answers = self.ask_again(server).await;
-        answers.is_some_and(|answers| *self.answers.get_or_init(|| answers.clone()) == answers)
+        answers
+            .is_some_and(|answers| self.answers.get_or_init(|| answers.clone()).are_like(&answers))
     }
 
-    async fn ask_again(&self, server: &mut TableServer) -> Option<Vec<Bytes>> {
+    async fn ask_again(&self, server: &mut TableServer) -> Option<Answers> {
         let questions = self.questions.iter().map(|it| postcard::from_bytes(it.as_ref()?).ok());
         let questions: Vec<Question> = questions.collect::<Option<_>>()?;
         let (views, directory) = (self.views.upgrade(), self.directory.upgrade());
-        let then = Sent { views, directory, tables: self.tables.clone() };
-        let (mut sent, mut answers) = (then.clone(), Vec::new());
+        let mut then = Sent { views, directory, tables: self.tables.clone() };
+        let (mut sent, mut answers) = (then.clone(), Answers::default());
         // Rights are checked before any table is touched.
         server.changes(&mut sent).ok().filter(|_| sent.is_same_as(&then))?;
         for question in questions {
+            if let Question::Pin(names) = &question {
+                answers.add_pins(server.pin(names, &mut sent).await.ok()?, server)?;
+                continue;
+            }
             let nobody = Arc::new(|_| Err(Error::internal("no process can evaluate a filter")));
             match server.answer(question, &mut sent, nobody).await {
-                Reply::Answer { encoded: Ok(answer), times_grown: 0 } => answers.push(answer),
+                Reply::Answer { encoded: Ok(answer), .. } => answers.exact.push(answer),
                 _ => return None,
             }
         }
-        sent.is_same_as(&then).then_some(answers)
+        // The first answers stand for those that the plan was made on, so they must be of the very same versions.
+        if self.answers.get().is_some() {
+            let stored = server.pinned.iter().filter(|it| it.table().definition.is_stored());
+            then.tables.extend(stored.map(|it| (it.name().to_owned(), Arc::downgrade(it.table()))));
+        }
+        (sent.is_same_as(&then) && server.tables.times_grown() == server.grown_before)
+            .then_some(answers)
+    }
+}
+
+impl Answers {
+    /// Of a stored table, a plan rests on the definition. The rows and the statistics decide only its speed.
+    fn add_pins(&mut self, pins: Vec<Pin>, server: &TableServer) -> Option<()> {
+        for mut pin in pins {
+            let Table { id, definition, statistics, analyzed_at } =
+                &**server.pinned.get(pin.number)?.table();
+            if definition.is_stored() {
+                self.rows.extend([pin.files.take()?.rows, statistics.rows]);
+                self.exact.push(encode(Ok((id, definition, analyzed_at))).ok()?);
+                pin.table = None;
+            }
+            self.exact.push(encode(Ok(pin)).ok()?);
+        }
+        Some(())
+    }
+
+    fn are_like(&self, later: &Self) -> bool {
+        let is_near =
+            |(then, now): (&Rows, &Rows)| then.0.abs_diff(now.0) <= then.0 / ROWS_FOR_A_CHANGED_ROW;
+        self.exact == later.exact && self.rows.iter().zip(&later.rows).all(is_near)
     }
 }
 
