@@ -49,6 +49,7 @@ use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
 pub use self::numerics::{SPREAD, ZERO_LIKE};
 pub use self::ordered::IN_ORDER;
+pub use self::percentile::{Bracket, Narrower, Samples};
 pub use self::picks::PICK;
 use self::texts::Texts;
 pub use self::weighted::{Copies, keeping_states, weighted};

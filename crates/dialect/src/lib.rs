@@ -51,7 +51,10 @@ mod views;
 mod with;
 
 pub use accepted::check as check_accepted;
-pub use aggregates::{Collector, Copies, Fold, is_exact_aggregate, keeping_states, weighted};
+pub use aggregates::{
+    Bracket, Collector, Copies, Fold, Narrower, Samples, is_exact_aggregate, keeping_states,
+    weighted,
+};
 pub use algebra::values;
 pub use bind::{TABLE_OID, TableKeys, VECTORS, print_vectors, printed, vector_columns};
 pub use deferral::defer_errors;

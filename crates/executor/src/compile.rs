@@ -201,6 +201,9 @@ impl Compiler<'_> {
                 Step::Apply(Operator::Divert(diversion)) => {
                     divert::divert(diversion, &task.own_keys, plan, &mut self.outputs)?
                 }
+                Step::Apply(Operator::Narrow(narrowing)) => {
+                    aggregate::narrow(narrowing, plan, task_env)?
+                }
                 Step::Apply(Operator::Window(window)) if window::is_divided(window) => {
                     window::in_ranges(window, plan, &task.slice, task_env)?
                 }

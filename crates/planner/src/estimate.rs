@@ -123,7 +123,10 @@ impl Estimates {
             }
             Operator::Filter(predicate) => rows * self.kept_share(*predicate),
             Operator::HotKeyFilter(filter) => rows * filter.selectivity,
-            Operator::Project(_) | Operator::Window(_) | Operator::TopN(_) => rows,
+            Operator::Project(_)
+            | Operator::Window(_)
+            | Operator::TopN(_)
+            | Operator::Narrow(_) => rows,
             Operator::Divert(_) => rows * (1.0 - crate::own_keys::DIVERTED_SHARE),
             Operator::PartialAggregate(aggregate) => {
                 let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
@@ -249,7 +252,7 @@ impl Estimates {
             Operator::Sort { keys, .. } => besides(keys.iter().map(|key| key.column).collect()),
             Operator::Divert(diversion) => besides(diversion.sink.columns.clone()),
             Operator::HotKeyFilter(filter) => besides(filter.columns.clone()),
-            Operator::Limit { .. } => needed.clone(),
+            Operator::Limit { .. } | Operator::Narrow(_) => needed.clone(),
             Operator::Unnest { lists, .. } => besides(lists.iter().map(|list| list.list).collect()),
         }
     }

@@ -358,6 +358,7 @@ impl Planner {
                 self.names(&[diversion.key]),
                 diversion.sink.exchange
             ),
+            Operator::Narrow(_) => "Narrow percentiles".into(),
             Operator::HotKeyFilter(filter) => format!(
                 "{} {} hot keys of {}",
                 if filter.keeps_hot { "Keep" } else { "Drop" },

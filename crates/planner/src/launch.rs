@@ -450,8 +450,9 @@ impl Planner {
         let expected = Flow::estimated(read, pipeline.source_rows, &pipeline.fanouts, written);
         let mut forecast = Forecast::new(rows);
         forecast.extend([], uncut_rows);
-        if fragment.lookup().is_none() {
+        if fragment.lookup().is_none() && !self.narrow_percentiles(&mut stage, pipeline) {
             self.relay_window_edges(&mut stage, &pipeline.source);
+            self.relay_sorted(&mut stage, pipeline);
             self.relay_inputs(&mut stage, pipeline);
         }
         for marks in fragment.side_sinks() {

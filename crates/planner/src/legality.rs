@@ -164,7 +164,7 @@ pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<Colu
         Operator::Window(window) => window.partition.contains(&column).then_some(column),
         Operator::TopN(list) => list.partition.contains(&column).then_some(column),
         Operator::Sort { .. } | Operator::Limit { .. } | Operator::Unnest { .. } => None,
-        Operator::HotKeyFilter(_) => None,
+        Operator::HotKeyFilter(_) | Operator::Narrow(_) => None,
     }
 }
 
@@ -180,6 +180,7 @@ pub fn can_fail(operator: &Operator, estimates: &Estimates) -> bool {
         Operator::Window(window) => window.calls.iter().any(|call| fallible(call.1)),
         Operator::FinalAggregate(_)
         | Operator::HotKeyFilter(_)
+        | Operator::Narrow(_)
         | Operator::TopN(_)
         | Operator::Divert(_)
         | Operator::Sort { .. }

@@ -17,6 +17,7 @@ mod estimates;
 mod explain;
 mod first_slices;
 mod forecast;
+mod giant_percentiles;
 mod giant_windows;
 mod graph;
 mod in_place;
@@ -38,6 +39,7 @@ mod remainder;
 mod sample;
 mod skipping;
 mod slicing;
+mod sorted_relay;
 mod stage;
 mod table_rows;
 #[cfg(test)]

@@ -16,8 +16,9 @@ use crate::plan::{Columns, Origin, Source};
 use crate::slicing::Portion;
 use crate::{cost, legality, own_keys};
 
-/// A source of up to this many rows may as well be one task.
+/// A source of up to this many rows may as well be one task, unless they have more than so many bytes.
 const FEW_ROWS: f64 = 16_384.0;
+const FEW_BYTES: protocol::Bytes = protocol::Bytes::mib(8);
 
 /// How a source may be cut into slices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,7 +114,10 @@ impl Pipeline {
             layout,
             skewed,
             few: input_rows <= FEW_ROWS
-                && !matches!(&source.origin, Origin::Table(scan) if !scan.rows.fit_one_order()),
+                && match &source.origin {
+                    Origin::Table(scan) => scan.rows.fit_one_order(),
+                    Origin::Sealed { parts, .. } => estimates.parts_size(parts).bytes <= FEW_BYTES,
+                },
         }
     }
 
@@ -274,7 +278,7 @@ impl Pipeline {
                 // Each range of a divided window needs a task of its own, however few its rows.
                 self.few &= self.cut != Cut::Keys;
             }
-            Operator::TopN(_) => {}
+            Operator::TopN(_) | Operator::Narrow(_) => {}
             Operator::Divert(diversion) => {
                 let is_first = estimates.exchange(diversion.sink.exchange).outputs.is_empty();
                 let field = own_keys::scanned_field(self, &self.steps, diversion.key, estimates);

@@ -384,6 +384,7 @@ impl Apply {
         match &self.operator {
             Operator::Filter(_)
             | Operator::HotKeyFilter(_)
+            | Operator::Narrow(_)
             | Operator::TopN(_)
             | Operator::Divert(_)
             | Operator::Sort { .. }

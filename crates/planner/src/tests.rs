@@ -3,6 +3,7 @@
 mod at_size;
 mod file_sizes;
 mod fuel;
+mod giant_steps;
 mod hot_buckets;
 mod profiles;
 mod scattered;

@@ -32,6 +32,7 @@ impl Translator<'_> {
                 let input = self.result(*input);
                 self.project(input, columns)
             }
+            Relation::Limit { input, skip: 0, fetch: None } => self.result(*input),
             Relation::Sort { input, keys, .. } => self
                 .plan(*input)
                 .apply_after(Layout::Sorted(keys.clone()), Operator::Sort { keys, fetch: None }),

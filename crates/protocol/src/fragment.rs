@@ -90,9 +90,17 @@ impl Fragment {
         tables.chain(self.all_runtime_filters().map(|filter| filter.id))
     }
 
-    /// If its source is cut into ranges of a window: the edges of all ranges.
-    pub fn window_edges(&self) -> Option<&Blocks> {
-        let Some(Step::Apply(Operator::Window(window))) = self.steps.first() else { return None };
+    /// What its first step needs to know of all other slices: the edges of a window's ranges, or the brackets of
+    /// percentiles.
+    pub fn overview(&self) -> Option<&Blocks> {
+        use crate::{Narrowing, NarrowingPhase::Keep};
+        let window = match self.steps.first()? {
+            Step::Apply(Operator::Narrow(Narrowing { phase: Keep { brackets }, .. })) => {
+                return Some(brackets);
+            }
+            Step::Apply(Operator::Window(window)) => window,
+            _ => return None,
+        };
         match &window.division.as_ref()?.phase {
             Phase::Ranges { edges } => Some(edges),
             Phase::Undivided | Phase::Edges => None,
@@ -103,7 +111,7 @@ impl Fragment {
     pub fn sides(&self) -> impl Iterator<Item = &Blocks> {
         let builds = self.joins().flat_map(|join| &join.build.side);
         builds
-            .chain(self.window_edges())
+            .chain(self.overview())
             .chain(self.all_runtime_filters().flat_map(|filter| &filter.side))
     }
 }
@@ -183,6 +191,8 @@ pub enum Operator {
         preserve_nulls: bool,
     },
     HotKeyFilter(HotKeyFilter),
+    /// Only a relay has it, so it is in no plan.
+    Narrow(crate::Narrowing),
 }
 
 /// Keeps the rows whose key has one of some hashes, or else all the others. Equal keys have equal
@@ -253,6 +263,8 @@ pub struct AggregateCall {
     pub states: Vec<ColumnId>,
     /// Its states are as small for any number of rows as for one.
     pub is_bounded: bool,
+    /// Its states can be [narrowed](crate::Narrowing).
+    pub is_percentile: bool,
     pub output: ColumnId,
     pub weighting: Weighting,
 }

@@ -5,8 +5,9 @@ use std::rc::Rc;
 
 use pivotwell_protocol::{
     Blocks, Bytes, ColumnId, Counts, Distinct, Failure, FileRows, Finished, HOT_BUCKET_DIVISOR,
-    HotBucket, InPlace, Join, JoinCounts, Layout, Lookup, Operator, Output, Piece, ROW_POSITION,
-    Rows, Scan, Selection, Sink, Size, Sketch, SortBoundary, Source, Span, Step, Task, bucket_of,
+    HotBucket, InPlace, Join, JoinCounts, Layout, Lookup, Narrowing, NarrowingPhase, Operator,
+    Output, Piece, ROW_POSITION, Rows, Scan, Selection, Sink, Size, Sketch, SortBoundary, Source,
+    Span, Step, Task, bucket_of,
 };
 
 use rand::RngExt;
@@ -52,6 +53,7 @@ impl Execution<'_> {
                     stored.push(store(diversion.sink.clone(), &others));
                     own
                 }
+                Step::Apply(Operator::Narrow(narrowing)) => self.narrow(narrowing, rows)?,
                 Step::Apply(operator) => self.apply(operator, rows),
                 Step::Join(join) => self.join(join, &rows, &mut counts, &mut stored)?,
             };
@@ -60,6 +62,18 @@ impl Execution<'_> {
         stored.insert(0, store(fragment.sink.clone(), &rows));
         let outputs = stored.iter().map(|stored| self.summarize(stored)).collect();
         Ok((Finished { counts, outputs, inline_result: None }, stored))
+    }
+
+    /// The states here are counts, which cannot be narrowed. But the stages read and draw as real ones do.
+    fn narrow(&mut self, narrowing: &Narrowing, mut rows: Vec<Row>) -> Result<Vec<Row>, Failure> {
+        match &narrowing.phase {
+            NarrowingPhase::Sample => rows.retain(|_| self.random.random_bool(narrowing.rate)),
+            NarrowingPhase::Bracket => rows.dedup_by_key(|row| rows::pick(row, &narrowing.group)),
+            NarrowingPhase::Keep { brackets } => {
+                self.read(std::slice::from_ref(brackets), &narrowing.states())?;
+            }
+        }
+        Ok(rows)
     }
 
     fn look_up(&mut self, lookup: &Lookup) -> Result<(Finished, Vec<Stored>), Failure> {
@@ -220,6 +234,7 @@ impl Execution<'_> {
             Operator::Window(_)
             | Operator::TopN(_)
             | Operator::Divert(_)
+            | Operator::Narrow(_)
             | Operator::Unnest { .. } => {
                 panic!("no simulated query has {operator:?}")
             }

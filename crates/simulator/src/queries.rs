@@ -345,6 +345,8 @@ impl<'a> Builder<'a> {
         lists: Vec<Vec<ColumnId>>,
     ) -> Part {
         let calls = Vec::from_iter(lists.into_iter().map(|summed| AggregateCall {
+            // Only chaos narrows them.
+            is_percentile: summed.is_empty(),
             call: self.expr(summed, false),
             states: vec![self.column()],
             is_bounded: true,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, UInt32Array, make_comparator};
 use datafusion::arrow::compute::{SortOptions, partition, take};
 use datafusion::arrow::datatypes::{DataType, Float64Type, SchemaRef};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
@@ -78,6 +78,9 @@ impl Collector {
     pub fn values(&self, states: &ArrayRef) -> Result<ListArray> {
         match self.kind {
             Kind::CountTexts => texts::lists(states),
+            Kind::Percentile(_) if states.as_list::<i32>().values().null_count() > 0 => {
+                internal_err!("narrowed states cannot be sorted")
+            }
             _ => Ok(states.as_list().clone()),
         }
     }

@@ -1,10 +1,11 @@
 //! `percentile_cont` and `median`, which interpolate in full precision. DataFusion's keep six
 //! digits, or the scale of a decimal.
 
+mod narrowed;
+
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, ListArray};
-use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use datafusion::common::{Result, ScalarValue, internal_err, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -15,6 +16,8 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 
+use self::narrowed::Counted;
+pub use self::narrowed::{Bracket, Narrower, Samples};
 use super::Kind;
 use super::accumulate::{Call, Groups, Single, Total};
 use crate::functions::check_fraction;
@@ -138,21 +141,35 @@ impl AggregateUDFImpl for Percentile {
     }
 }
 
-/// In no order, and with one kind of NaN.
 #[derive(Clone, Debug, Default)]
-struct Values(Vec<f64>);
+struct Values {
+    /// In no order, and with one kind of NaN.
+    singles: Vec<f64>,
+    counted: Option<Box<Counted>>,
+}
 
 impl Values {
     /// Returns how many bytes that has allocated.
-    fn extend(&mut self, values: &[f64]) -> usize {
+    fn push(&mut self, value: f64) -> usize {
+        let before = self.singles.capacity();
+        self.singles.push(value);
+        (self.singles.capacity() - before) * size_of::<f64>()
+    }
+
+    /// Returns how many bytes that has allocated.
+    fn merge_state(&mut self, lists: &ListArray, row: usize) -> usize {
         let before = self.allocated_bytes();
-        self.0.extend_from_slice(values);
+        let singles = self.add_counts_of(lists, row);
+        self.singles.extend_from_slice(singles);
         self.allocated_bytes() - before
     }
 
-    fn percentile(&mut self, wanted: Wanted) -> Option<f64> {
+    fn percentile(&mut self, wanted: Wanted) -> Result<Option<f64>> {
+        if let Some(counted) = &self.counted {
+            return self.percentile_of_counted(counted, wanted);
+        }
         let mut unique;
-        let mut values = &mut self.0;
+        let mut values = &mut self.singles;
         if wanted.distinct {
             unique = values.clone();
             unique.sort_unstable_by(f64::total_cmp);
@@ -161,9 +178,9 @@ impl Values {
         }
         let order =
             |a: &f64, b: &f64| if wanted.descends { b.total_cmp(a) } else { a.total_cmp(b) };
-        let position = wanted.position(values.len())?;
+        let Some(position) = wanted.position(values.len()) else { return Ok(None) };
         let (_, &mut first, rest) = values.select_nth_unstable_by(position as usize, order);
-        Some(between(first, rest.iter().copied().min_by(order), position))
+        Ok(Some(between(first, rest.iter().copied().min_by(order), position)))
     }
 }
 
@@ -185,9 +202,11 @@ impl Total for Values {
         for (row, group) in rows {
             let (value, total) = (one_nan(values.value(row)), &mut totals[group]);
             if !RETRACT {
-                allocated += total.extend(&[value]);
-            } else if let Some(at) = total.0.iter().position(|it| it.total_cmp(&value).is_eq()) {
-                total.0.swap_remove(at);
+                allocated += total.push(value);
+            } else if let Some(at) =
+                total.singles.iter().position(|it| it.total_cmp(&value).is_eq())
+            {
+                total.singles.swap_remove(at);
             }
         }
         Ok(allocated)
@@ -198,30 +217,24 @@ impl Total for Values {
         states: &[ArrayRef],
         rows: impl Iterator<Item = (usize, usize)>,
     ) -> Result<usize> {
-        let lists = states[0].as_list::<i32>();
-        let (values, offsets) = (lists.values().as_primitive::<Float64Type>(), lists.offsets());
-        let merge = |(row, group): (usize, usize)| {
-            totals[group].extend(&values.values()[offsets[row] as usize..offsets[row + 1] as usize])
-        };
-        Ok(rows.map(merge).sum())
+        Ok(rows.map(|(row, group)| totals[group].merge_state(states[0].as_list(), row)).sum())
     }
 
     fn state(totals: &[Self], _: &Call) -> Vec<ArrayRef> {
-        let offsets = OffsetBuffer::<i32>::from_lengths(totals.iter().map(|total| total.0.len()));
-        let mut values = Vec::with_capacity(offsets[totals.len()] as usize);
-        totals.iter().for_each(|total| values.extend_from_slice(&total.0));
-        let item = Arc::new(Field::new_list_field(DataType::Float64, true));
-        vec![Arc::new(ListArray::new(item, offsets, Arc::new(Float64Array::from(values)), None))]
+        vec![Self::as_states(totals.iter())]
     }
 
     fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
         let Kind::Percentile(wanted) = call.kind else {
             return internal_err!("{:?} is no percentile", call.kind);
         };
-        Ok(Arc::new(totals.iter_mut().map(|it| it.percentile(wanted)).collect::<Float64Array>()))
+        Ok(Arc::new(
+            totals.iter_mut().map(|it| it.percentile(wanted)).collect::<Result<Float64Array>>()?,
+        ))
     }
 
     fn allocated_bytes(&self) -> usize {
-        self.0.capacity() * size_of::<f64>()
+        self.singles.capacity() * size_of::<f64>()
+            + self.counted.as_deref().map_or(0, Counted::allocated_bytes)
     }
 }

@@ -1,6 +1,7 @@
 //! Partial and final aggregation. They run in different tasks, and must agree on the states
 //! between them, so both bind each call to the same schema: the columns that it reads.
 
+mod narrow;
 mod portions;
 mod sorted;
 mod weighting;
@@ -22,6 +23,7 @@ use pivotwell_operators::aggregate::accelerated;
 use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId};
 use pivotwell_runtime::exec::Exec;
 
+pub(super) use self::narrow::narrow;
 use self::portions::in_portions;
 use super::project::ProjectExec;
 use super::{Plan, Thrift, column, rename, select, wide_sort};
@@ -193,7 +195,10 @@ fn bind_calls(program: &Program, aggregate: &Aggregate) -> Result<(Vec<Call>, Sc
 /// Each call, and what it is if it keeps values that it could also take in order.
 fn collectors(program: &Program, aggregate: &Aggregate) -> Result<Vec<(Call, Option<Collector>)>> {
     let (calls, arguments) = bind_calls(program, aggregate)?;
-    calls.into_iter().map(|call| Collector::of(&call, &arguments).map(|it| (call, it))).collect()
+    let with_collector = |(call, written): (Call, &AggregateCall)| {
+        Collector::of(&call, &arguments).map(|it| (call, it.filter(|_| !written.is_bounded)))
+    };
+    calls.into_iter().zip(&aggregate.calls).map(with_collector).collect()
 }
 
 fn collects(program: &Program, aggregate: &Aggregate) -> Result<bool> {

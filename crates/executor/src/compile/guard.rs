@@ -39,6 +39,7 @@ pub(super) fn before(next: Option<&Step>, input: Plan) -> Plan {
         }
         Some(Step::Apply(
             Operator::Project(_)
+            | Operator::Narrow(_)
             | Operator::TopN(_)
             | Operator::Limit { .. }
             | Operator::Unnest { .. },

@@ -44,7 +44,9 @@ pub(super) fn apply(
         Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input, frugal),
         Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input, thrift),
         Operator::Window(spec) => window::window(program, spec, input, thrift),
-        Operator::Divert(_) => internal_err!("only a task can divert rows"),
+        Operator::Divert(_) | Operator::Narrow(_) => {
+            internal_err!("only a task can divert or narrow rows")
+        }
         Operator::HotKeyFilter(filter) => hot_key_filter(filter, input),
         Operator::TopN(spec) => top_n(spec, input),
         Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows, thrift),

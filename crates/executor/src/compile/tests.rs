@@ -63,6 +63,7 @@ impl Fixture {
                 call,
                 states,
                 is_bounded: false,
+                is_percentile: false,
                 output: self.column(bound.field().data_type()),
             }
         });

@@ -206,7 +206,14 @@ fn large_states_without_keys_are_merged_where_they_lie_and_then_by_few() {
         query.exprs.push(Expr::default());
         let (states, output) = (vec![ColumnId(0)], ColumnId(1));
         let (call, weighting) = (ExprId(0), Default::default());
-        let calls = vec![AggregateCall { call, states, is_bounded, output, weighting }];
+        let calls = vec![AggregateCall {
+            call,
+            states,
+            is_bounded,
+            is_percentile: false,
+            output,
+            weighting,
+        }];
         let aggregate = Aggregate { keys: Vec::new(), sets: None, calls };
         query.root = Relation::Aggregate { input: Box::new(query.root), aggregate };
         query.output = vec![output];

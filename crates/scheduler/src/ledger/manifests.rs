@@ -121,7 +121,7 @@ pub fn blocks_of<'a>(
     });
     let filters = fragment.all_runtime_filters().flat_map(|it| &it.side);
     source
-        .chain(fragment.window_edges().map(|edges| (edges, false)))
+        .chain(fragment.overview().map(|overview| (overview, false)))
         .chain(builds)
         .chain(filters.map(|blocks| (blocks, true)))
 }

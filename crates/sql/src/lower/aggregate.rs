@@ -4,6 +4,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, Expr, GroupingSet, LogicalPlan};
 use itertools::Itertools;
+use pivotwell_dialect::Narrower;
 use pivotwell_dialect::effects::is_unordered_list;
 use pivotwell_planner::query::Relation;
 use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId, GroupingSets, Value};
@@ -92,7 +93,15 @@ impl Lowering {
         let is_bounded = BOUNDED.contains(&physical.fun().name()) && !physical.is_distinct();
         let states = states.try_collect()?;
         definitions.exprs[call.index()].call = call_traits(expr, &physical, &input)?;
-        Ok(AggregateCall { call, states, is_bounded, output, weighting: Default::default() })
+        let is_percentile = matches!(Narrower::of(&physical, 1.0), Ok(Some(_)));
+        Ok(AggregateCall {
+            call,
+            states,
+            is_bounded,
+            is_percentile,
+            output,
+            weighting: Default::default(),
+        })
     }
 }
 

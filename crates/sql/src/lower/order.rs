@@ -60,7 +60,8 @@ impl Lowering {
             return not_impl_err!("LIMIT and OFFSET must be constants");
         };
         let Node { relation, columns } = self.lower(&plan.input)?;
-        Ok(Node { relation: limit(relation, skip as u64, fetch.map(|rows| rows as u64)), columns })
+        let page = limit(relation, skip as u64, fetch.map(|rows| rows as u64));
+        Ok(Node { relation: self.without_deep_offset(page)?, columns })
     }
 }
 

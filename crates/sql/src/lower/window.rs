@@ -2,6 +2,7 @@
 //!
 //! In the program, a call reads, partitions and orders by plain columns.
 
+mod deep_offset;
 mod division;
 
 use datafusion::common::{Result, internal_err};

@@ -273,6 +273,7 @@ fn divided(
         let &(output, call) = weight?;
         let weighting = Weighting { weights: inside, reads_states: false, keeps_states: true };
         early.push(AggregateCall {
+            is_percentile: false,
             call,
             states: vec![output],
             is_bounded: true,
