@@ -153,7 +153,8 @@ impl Tables {
     }
 
     async fn summary_of(&self, table: &Arc<Table>) -> Result<Option<Arc<Summary>>> {
-        if !table.definition.is_stored() || self.0.loads.is_empty() {
+        // A column that was dropped and added again has other values under the same name.
+        if !table.definition.is_stored() || table.layout_version > 0 || self.0.loads.is_empty() {
             return Ok(None);
         }
         let snapshot = self.files_of(std::slice::from_ref(table)).await?.remove(0);

@@ -113,11 +113,11 @@ impl Answers {
     /// Of a stored table, a plan rests on the definition. The rows and the statistics decide only its speed.
     fn add_pins(&mut self, pins: Vec<Pin>, server: &TableServer) -> Option<()> {
         for mut pin in pins {
-            let Table { id, definition, statistics, analyzed_at } =
+            let Table { id, definition, statistics, analyzed_at, layout_version } =
                 &**server.pinned.get(pin.number)?.table();
             if definition.is_stored() {
                 self.rows.extend([pin.files.take()?.rows, statistics.rows]);
-                self.exact.push(encode(Ok((id, definition, analyzed_at))).ok()?);
+                self.exact.push(encode(Ok((id, definition, analyzed_at, layout_version))).ok()?);
                 pin.table = None;
             }
             self.exact.push(encode(Ok(pin)).ok()?);
