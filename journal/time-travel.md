@@ -52,3 +52,15 @@ new column. So each has a version now. A scan looks at the layout after it has p
 older columns commits as it is, since its file reads like one from before the change.
 
 A table that was never altered is still read by names, so its scans are as they were.
+
+## Measured
+
+On a shared machine at a load of about 100. The new code is a `quick` build, and the old a release.
+
+| | Before | After |
+|---|---|---|
+| `ADD COLUMN` on 20 million rows, beside five inserts a second | 40001 after 14.8 s | 87 ms (median of 15) |
+| Rename, widen, drop, likewise | Not measured | 75, 76 and 68 ms. No statement or insert failed. |
+
+Over 2,000 single-row inserts and deletes, a write cost the coordinator 44.7 ms of processor time with a retention of a day, and 44.8 ms with none.
+Neither a billion rows nor a whole day's versions were measured.

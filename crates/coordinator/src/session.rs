@@ -79,7 +79,6 @@ pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
 pub use outcome::{Done, Outcome, Release};
 pub use parameters::{Parameter, Value};
-use pg_catalog::Assignment;
 pub use pivotwell_sql::tables::read_retention;
 pub use prepared::{SavedQuery, duplicate_statement, no_statement};
 use query::{DESCRIPTION_COLUMNS, PLAN_COLUMN};
@@ -96,7 +95,7 @@ pub use transaction::{Aside, Remains, lost_in_a_move, lost_transaction, needs_se
 use transaction::{Provisional, Transaction};
 pub use upload::{PART_BYTES, Part, RecordCutter, TextRows};
 pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
-use variables::{HAS_TEMPORARY, ROLE, Variables};
+use variables::{Assignment, HAS_TEMPORARY, ROLE, Variables};
 pub use view_upgrade::upgrade_views;
 use writes::Unrecorded;
 

@@ -3,8 +3,8 @@
 
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::pg_catalog::Assignment;
 use super::transaction::no_transaction;
+use super::variables::Assignment;
 use super::{Answer, Charge, Session};
 
 pub struct Cursor {

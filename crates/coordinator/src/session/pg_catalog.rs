@@ -13,17 +13,18 @@
 //! | Triggers, sequences and all the rest    | Empty, and dropped from the query before it is planned |
 
 mod activity;
+mod columns;
 mod definitions;
 mod functions;
 mod keys;
+pub mod names;
 mod rewrite;
 mod rights;
 mod snapshot;
 mod tables;
 mod vectors;
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider,
@@ -35,36 +36,11 @@ use pivotwell_protocol::{Error, Result};
 use pivotwell_runtime::nul_bytes::without_nul;
 
 pub use self::functions::{SET_CONFIG, acts, declared_name};
+use self::names::PG_CATALOG;
 pub use self::rewrite::{Named, fold_settings, rewrite};
 use self::snapshot::Snapshot;
-pub use self::snapshot::{Assignment, Viewer};
+pub use self::snapshot::Viewer;
 use super::host::Host;
-
-const PG_CATALOG: &str = "pg_catalog";
-const INFORMATION_SCHEMA: &str = "information_schema";
-
-/// The query of each of `views.sql`, by its schema and name.
-static VIEWS: LazyLock<BTreeMap<(&str, &str), &str>> = LazyLock::new(|| {
-    let definitions = include_str!("pg_catalog/views.sql").split("CREATE VIEW ").skip(1);
-    let view = |definition: &'static str| {
-        let (name, query) = definition.split_once(" AS")?;
-        Some((name.split_once('.')?, query))
-    };
-    definitions.filter_map(view).collect()
-});
-
-/// The query of one of the catalog's views.
-pub fn view(schema: Option<&str>, name: &str) -> Option<&'static str> {
-    VIEWS.get(&(schema.unwrap_or(PG_CATALOG), name)).copied()
-}
-
-/// Whether it is in either schema. A bare name is looked for in `pg_catalog` first.
-pub fn has(schema: Option<&str>, name: &str) -> bool {
-    match schema {
-        Some(schema) => [PG_CATALOG, INFORMATION_SCHEMA].contains(&schema),
-        None => tables::exists(name) || view(None, name).is_some(),
-    }
-}
 
 /// Adds to a statement's state what it names.
 pub async fn provide(
@@ -77,7 +53,7 @@ pub async fn provide(
         return Ok(());
     }
     pivotwell_dialect::single_use::note();
-    let snapshot = Arc::new(Snapshot::take(host, viewer).await?);
+    let snapshot = Arc::new(Snapshot::take(host, viewer, tables::layouts()?).await?);
     for function in named.functions {
         state.register_udf(function.bind(snapshot.clone())).map_err(to_error)?;
     }

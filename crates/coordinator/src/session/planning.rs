@@ -21,9 +21,9 @@ use super::Parameter;
 use super::answer::Source;
 use super::history::{LateRecord, Record, abandoned};
 use super::jobs::{Inputs, Job, Task};
-use super::pg_catalog::Assignment;
 use super::reports::Report;
 use super::transaction::Snapshot;
+use super::variables::Assignment;
 use super::{Engine, Statement};
 use crate::sandbox::{Death, Lease, Occupant, Turn, decode};
 

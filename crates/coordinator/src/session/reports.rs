@@ -7,7 +7,7 @@ use pivotwell_sql::tables::remote::Question;
 use serde::{Deserialize, Serialize};
 
 use super::activity::SignalKind;
-use super::pg_catalog::Assignment;
+use super::variables::Assignment;
 
 #[derive(Serialize, Deserialize)]
 pub enum Report {

@@ -23,7 +23,7 @@ use pivotwell_sql::system::SYSTEM;
 use pivotwell_sql::tables::remote::RemoteTables;
 use pivotwell_sql::tables::same_columns;
 
-use super::pg_catalog;
+use super::pg_catalog::names as built_in;
 
 /// By the full name of each view, the id of its query.
 pub type ViewVersions = BTreeMap<String, String>;
@@ -136,7 +136,7 @@ impl Relations for Resolver<'_> {
     fn resolve(&self, schema: Option<&str>, name: &str, within: Option<&str>) -> Result<Meaning> {
         if is_built_in(schema, name) {
             return Ok(
-                pg_catalog::view(schema, name).map_or(Meaning::BuiltInTable, Meaning::BuiltInView)
+                built_in::view(schema, name).map_or(Meaning::BuiltInTable, Meaning::BuiltInView)
             );
         }
         let (written, missing) = (written(schema, name), |error| self.unless_promised(name, error));
@@ -194,7 +194,7 @@ impl Relations for Resolver<'_> {
 /// Everybody may read these, since each shows only what its reader may see. As in PostgreSQL, a bare
 /// name is looked for in `pg_catalog` first. So the text of a query says where it runs.
 pub fn is_built_in(schema: Option<&str>, name: &str) -> bool {
-    schema == Some(SYSTEM) || pg_catalog::has(schema, name)
+    schema == Some(SYSTEM) || built_in::has(schema, name)
 }
 
 fn written(schema: Option<&str>, name: &str) -> WrittenName {

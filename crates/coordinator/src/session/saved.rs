@@ -18,10 +18,9 @@ use serde::{Deserialize, Serialize};
 use self::reply::Reply;
 pub use self::reply::{CommitOutcome, Publication, may_have_taken_effect};
 use super::answer::{RestoredReaders, SavedAnswer};
-use super::pg_catalog::Assignment;
 use super::statement::Command;
 use super::transaction::SavedTransaction;
-use super::variables::{HAS_TEMPORARY, SavedVariables};
+use super::variables::{Assignment, HAS_TEMPORARY, SavedVariables};
 use super::{Cursor, Done, Outcome, Session, Statement};
 
 /// What only a session that can move has.

@@ -343,7 +343,8 @@ fn place(parsed: Parsed) -> Option<Place> {
         return Some(Place::Cluster);
     }
     let named = Vec::from_iter(named.iter().map(|it| dialect::table_name(it).unwrap_or_default()));
-    let browses = named.iter().any(|(schema, name)| pg_catalog::has(schema.as_deref(), name));
+    let browses =
+        named.iter().any(|(schema, name)| pg_catalog::names::has(schema.as_deref(), name));
     let local = named.iter().all(|(schema, name)| {
         is_built_in(schema.as_deref(), name)
             || browses && (name == "generate_series" || dialect::is_row_function(name))

@@ -38,9 +38,8 @@ pub use self::saved::{SavedTransaction, lost_in_a_move};
 pub use self::snapshot::Snapshot;
 use self::uncommitted::UncommittedWrites;
 use super::context::TransactionState;
-use super::pg_catalog::Assignment;
 use super::statement::Command;
-use super::variables::Variables;
+use super::variables::{Assignment, Variables};
 use super::{Answer, Charge, Cursor, Outcome, Release, Session, Statement};
 use crate::storage::Write;
 

@@ -33,6 +33,16 @@ pub const JDBC_WRITES: &str = "pivotwell.arrow_jdbc_writes";
 pub const HAS_TEMPORARY: &str = "pivotwell.has_temporary_tables";
 pub const ROLE: &str = "role";
 
+/// What a call of `set_config` asks for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Assignment {
+    pub name: String,
+    pub value: Option<String>,
+    pub local: bool,
+    /// The call was folded. It counts only if its statement runs, and yields a row.
+    pub if_any_row: bool,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Variables {
     pub settings: Settings,

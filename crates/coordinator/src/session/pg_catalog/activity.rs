@@ -8,8 +8,8 @@ use chrono::{DateTime, Utc};
 use pivotwell_dialect::CATALOG;
 use pivotwell_protocol::Result;
 
+use super::columns::{Columns, numbers, texts};
 use super::snapshot::Snapshot;
-use super::tables::{Columns, numbers, texts};
 use crate::session::SessionRow;
 
 const UTC: &str = "+00:00";

@@ -6,8 +6,8 @@ use pivotwell_dialect::quote_name;
 use pivotwell_protocol::{Csv, Format, Result};
 
 use super::functions::declared_name;
-use super::keys::{self, KeyKind};
-use super::snapshot::{Relation, Snapshot};
+use super::keys;
+use super::snapshot::{KeyKind, Relation, Snapshot};
 
 /// `None` for a relation that is built in.
 pub fn of(snapshot: &Snapshot, relation: &Relation) -> Result<Option<String>> {

@@ -11,12 +11,13 @@ use pivotwell_catalog::RelationKind;
 use pivotwell_dialect::{CATALOG, Json, is_plain_numeric, quote_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::snapshot::{Assignment, Relation, Snapshot};
+use super::names::PG_CATALOG;
+use super::snapshot::{Relation, Snapshot};
 use super::tables::{PROCEDURES, Procedure, declared, procedure_oid, types};
-use super::{PG_CATALOG, definitions, keys, rights};
+use super::{definitions, keys, rights};
 use crate::pg_types::postgres_type;
 use crate::session::activity::SignalKind;
-use crate::session::variables::SERVER_VERSION;
+use crate::session::variables::{Assignment, SERVER_VERSION};
 
 /// `(name or oid, 'regclass')`, and so for the other types of oids.
 pub const OID_OF: &str = "__oid_of";

@@ -11,39 +11,8 @@ use itertools::Itertools;
 use pivotwell_dialect::quote_name;
 use pivotwell_sql::tables::checked_columns;
 
-use super::snapshot::{Relation, Snapshot};
-use super::tables::{Columns, numbers, texts};
-
-/// What a relation has if it is an index.
-#[derive(Clone, PartialEq)]
-pub struct Key {
-    /// The oid of its table.
-    pub table: i32,
-    /// Their positions in the table, from 0.
-    pub columns: Vec<usize>,
-    pub kind: KeyKind,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum KeyKind {
-    Primary,
-    Unique,
-    /// These two come from `CREATE INDEX`, and are no constraints.
-    UniqueIndex,
-    Index,
-}
-
-impl Key {
-    /// As PostgreSQL names a key that was given no name.
-    pub fn name(&self, table: &Relation) -> String {
-        let columns = self.columns.iter().map(|&at| table.schema.field(at).name().clone());
-        pivotwell_sql::tables::key_name(
-            &table.name,
-            &columns.collect_vec(),
-            self.kind == KeyKind::Primary,
-        )
-    }
-}
+use super::columns::{Columns, numbers, texts};
+use super::snapshot::{Key, KeyKind, Relation, Snapshot};
 
 fn quoted_columns(index: &Relation) -> Vec<String> {
     index.schema.fields().iter().map(|field| quote_name(field.name())).collect()

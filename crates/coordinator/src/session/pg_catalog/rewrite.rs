@@ -15,7 +15,8 @@ use pivotwell_dialect::{assume_empty, call, folded, item_name, table_name};
 use pivotwell_visit::{VisitMut, visit_relations};
 
 use super::functions::{self, Function};
-use super::{PG_CATALOG, tables, vectors};
+use super::names::{self, PG_CATALOG};
+use super::{tables, vectors};
 
 const OID_TYPES: [&str; 6] =
     ["regclass", "regtype", "regnamespace", "regrole", "regproc", "regprocedure"];
@@ -36,7 +37,7 @@ impl Named {
 
 /// Adds what it names to `named`.
 pub fn rewrite(query: &mut Query, named: &mut Named) {
-    let is_empty = |name: &ObjectName| own_name(name).is_some_and(|name| tables::is_empty(&name));
+    let is_empty = |name: &ObjectName| own_name(name).is_some_and(|name| names::is_empty(&name));
     if reads(query, is_empty) {
         assume_empty(query, &is_empty);
     }
@@ -97,7 +98,7 @@ pub fn fold_settings(query: &mut Query) {
 
 fn own_name(name: &ObjectName) -> Option<String> {
     let (schema, name) = table_name(name)?;
-    (schema.is_none_or(|schema| schema == PG_CATALOG) && tables::exists(&name)).then_some(name)
+    (schema.is_none_or(|schema| schema == PG_CATALOG) && names::is_table(&name)).then_some(name)
 }
 
 /// An item that is cast to one of the [`OID_TYPES`] shows its object's name.

@@ -8,8 +8,8 @@ use itertools::Itertools;
 use pivotwell_catalog::{Acl, Privilege, RoleId};
 use pivotwell_dialect::quote_name;
 
+use super::columns::{Columns, numbers, texts};
 use super::snapshot::{OWNER, Snapshot, role_oid};
-use super::tables::{Columns, numbers, texts};
 
 pub fn namespaces(snapshot: &Snapshot) -> Columns {
     let entries = || snapshot.namespaces.values().map(|(_, entry)| entry.as_ref());

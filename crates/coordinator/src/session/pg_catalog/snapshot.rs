@@ -7,6 +7,7 @@ use std::iter::once;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::{
     Actor, Check, Constraints, Directory, Layout, Principal, RelationEntry, RelationId,
@@ -18,11 +19,10 @@ use pivotwell_sql::system::SYSTEM;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::keys::{Key, KeyKind};
-use super::{INFORMATION_SCHEMA, PG_CATALOG, tables};
+use super::names::{INFORMATION_SCHEMA, PG_CATALOG, is_table};
 use crate::session::host::Host;
 use crate::session::resolver::ViewVersions;
-use crate::session::variables::Variables;
+use crate::session::variables::{Assignment, Variables};
 use crate::session::views::{current_columns, outlines};
 
 const BUILT_IN_NAMESPACES: [(i32, &str); 3] =
@@ -53,15 +53,6 @@ pub struct Viewer {
     pub assignments: Arc<Mutex<Vec<Assignment>>>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Assignment {
-    pub name: String,
-    pub value: Option<String>,
-    pub local: bool,
-    /// The call was folded. It counts only if its statement runs, and yields a row.
-    pub if_any_row: bool,
-}
-
 pub struct Relation {
     /// `None` if the directory does not have it.
     pub id: Option<RelationId>,
@@ -79,6 +70,37 @@ pub struct Relation {
     pub has_keys: bool,
     /// Set if it is an index.
     pub key: Option<Key>,
+}
+
+/// What a relation has if it is an index.
+#[derive(Clone, PartialEq)]
+pub struct Key {
+    /// The oid of its table.
+    pub table: i32,
+    /// Their positions in the table, from 0.
+    pub columns: Vec<usize>,
+    pub kind: KeyKind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum KeyKind {
+    Primary,
+    Unique,
+    /// These two come from `CREATE INDEX`, and are no constraints.
+    UniqueIndex,
+    Index,
+}
+
+impl Key {
+    /// As PostgreSQL names a key that was given no name.
+    pub fn name(&self, table: &Relation) -> String {
+        let columns = self.columns.iter().map(|&at| table.schema.field(at).name().clone());
+        pivotwell_sql::tables::key_name(
+            &table.name,
+            &columns.collect_vec(),
+            self.kind == KeyKind::Primary,
+        )
+    }
 }
 
 pub struct Snapshot {
@@ -104,7 +126,11 @@ impl Viewer {
 }
 
 impl Snapshot {
-    pub async fn take(host: &Host, viewer: &Viewer) -> Result<Self> {
+    pub async fn take(
+        host: &Host,
+        viewer: &Viewer,
+        built_in: Vec<(&str, SchemaRef)>,
+    ) -> Result<Self> {
         let directory = host.tables.directory()?;
         let mut snapshot = Self {
             viewer: viewer.clone(),
@@ -125,8 +151,8 @@ impl Snapshot {
         if snapshot.role(&viewer.identity.name).is_none() {
             snapshot.roles.insert(FIRST_OID, (viewer.identity.name.clone(), RoleId::CLUSTER));
         }
-        for (name, schema) in tables::layouts()? {
-            snapshot.add(CATALOG_OID, name, schema.clone(), None);
+        for (name, schema) in built_in {
+            snapshot.add(CATALOG_OID, name, schema, None);
         }
         let system = host.tables.system_schema()?;
         for name in system.table_names() {
@@ -320,7 +346,7 @@ impl Snapshot {
             || self.directory.find(&self.who, written).ok().map(|it| self.oid_of(it.id));
         match &written.schema {
             Some(schema) => in_directory().unwrap_or_else(|| unlisted(schema)),
-            None if tables::exists(&written.name) => unlisted(PG_CATALOG),
+            None if is_table(&written.name) => unlisted(PG_CATALOG),
             None => in_directory().unwrap_or_else(|| {
                 self.directory.search_path(&self.who).find_map(|it| unlisted(&it.name))
             }),

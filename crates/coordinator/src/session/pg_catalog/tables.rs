@@ -4,9 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array,
-};
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{cast, concat_batches, filter_record_batch};
 use arrow::datatypes::{DataType, Field, Int32Type, Schema, SchemaRef};
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList};
@@ -22,32 +20,12 @@ use pivotwell_dialect::{
 };
 use pivotwell_protocol::{Error, Result};
 
+use super::columns::{Columns, numbers, texts};
+use super::names::{CONSTANT, LIVE, is_table};
 use super::snapshot::{CATALOG_OID, OWNER, Relation, Snapshot};
-use super::{activity, functions, keys, rights, view};
+use super::{activity, functions, keys, rights};
 use crate::pg_types::{described, numeric_modifier, type_size};
 
-/// Those that are the same in every PostgreSQL.
-const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];
-/// Those that are made for each statement.
-const LIVE: [&str; 17] = [
-    "pg_auth_members",
-    "pg_depend",
-    "pg_description",
-    "pg_rewrite",
-    "pg_attrdef",
-    "pg_attribute",
-    "pg_class",
-    "pg_constraint",
-    "pg_cursors",
-    "pg_database",
-    "pg_index",
-    "pg_namespace",
-    "pg_prepared_statements",
-    "pg_proc",
-    "pg_roles",
-    "pg_settings",
-    "pg_stat_activity",
-];
 const HEAP: i64 = 2;
 const BTREE: i64 = 403;
 const UTF8: i64 = 6;
@@ -62,19 +40,9 @@ pub const TYPE_FUNCTIONS: [&str; 4] = ["typinput", "typoutput", "typreceive", "t
 static TEMPLATES: LazyLock<Result<BTreeMap<&str, RecordBatch>>> =
     LazyLock::new(|| templates().map_err(Error::internal));
 
-pub fn exists(name: &str) -> bool {
-    let is_known = || [PG_CATALOG_TABLES, &CONSTANT, &LIVE].iter().any(|it| it.contains(&name));
-    name.starts_with("pg_") && is_known() && view(None, name).is_none()
-}
-
-/// Whether a table that [`exists`] never has rows.
-pub fn is_empty(name: &str) -> bool {
-    !CONSTANT.contains(&name) && !LIVE.contains(&name)
-}
-
-pub fn layouts() -> Result<impl Iterator<Item = (&'static str, &'static SchemaRef)>> {
+pub fn layouts() -> Result<Vec<(&'static str, SchemaRef)>> {
     let all = TEMPLATES.as_ref().map_err(Error::clone)?;
-    Ok(all.iter().map(|(name, rows)| (*name, rows.schema_ref())))
+    Ok(all.iter().map(|(name, rows)| (*name, rows.schema())).collect())
 }
 
 fn template(name: &str) -> Result<&'static RecordBatch> {
@@ -104,7 +72,7 @@ fn templates() -> datafusion::common::Result<BTreeMap<&'static str, RecordBatch>
     };
     let names = [PG_CATALOG_TABLES, &CONSTANT, &LIVE].into_iter().flatten();
     let mut all = BTreeMap::new();
-    for &name in names.filter(|name| exists(name)) {
+    for &name in names.filter(|name| is_table(name)) {
         let table = match name {
             "pg_get_keywords" => Some(PgCatalogTable::Static(stock.pg_get_keywords.clone())),
             "pg_stat_activity" => {
@@ -156,8 +124,6 @@ fn with_lists(table: &str, rows: &RecordBatch) -> datafusion::common::Result<Rec
     Ok(RecordBatch::try_from_iter_with_nullable(columns.chain(lacking))?)
 }
 
-pub type Columns = Vec<(&'static str, ArrayRef)>;
-
 pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
     let viewer = &snapshot.viewer;
     let columns = match name {
@@ -206,14 +172,6 @@ fn fill(layout: SchemaRef, given: Columns) -> datafusion::common::Result<RecordB
         layout.clone(),
         columns.collect::<Result<_, datafusion::common::DataFusionError>>()?,
     )?)
-}
-
-pub fn numbers(values: impl IntoIterator<Item = impl Into<i64>>) -> ArrayRef {
-    Arc::new(Int64Array::from_iter_values(values.into_iter().map(Into::into)))
-}
-
-pub fn texts(values: impl IntoIterator<Item = impl AsRef<str>>) -> ArrayRef {
-    Arc::new(values.into_iter().map(Some).collect::<StringArray>())
 }
 
 fn database() -> Columns {

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_dialect::{call, table_name};
 
-use super::INFORMATION_SCHEMA;
+use super::names::INFORMATION_SCHEMA;
 
 /// JDBC lists the items of a key with `information_schema._pg_expandarray`, as rows of an item `x` and
 /// its position `n`, from 1.
