@@ -10,8 +10,8 @@ be kept away from such transactions by a condition elsewhere. Whether a statemen
 | Whether a statement runs again is a pure function. | `session/transaction/retry.rs` |
 | A statement is lent a `Context`, through which it can change nothing of its session. | `session/commands/`, `session/context.rs` |
 
-Counting re-exports as imports of the file that defines the name, the coordinator's largest circle of imports went from 79 files to 12. Those are `pg_catalog`, with the
-resolver and the columns of views. The next largest have six. Parsing had to leave the statements' modules for that: a context takes a `Statement`, which holds each one's syntax.
+Counting re-exports as imports of the file that defines the name, the coordinator's largest circle of imports went from 79 files to 8, which are the driver's.
+Parsing had to leave the statements' modules for that: a context takes a `Statement`, which holds each one's syntax.
 
 **Missed.** The coordinator grew by 650 lines, to 30,750, mostly headers and imports: little had been copied, so little could go. The catalog's circle of 58 files stays
 until `Catalog` is split in two. The session still has flags for what its client may have missed after a reconnection. They describe the client, not the commit, and
