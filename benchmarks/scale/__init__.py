@@ -17,6 +17,7 @@ the others. Each ends by printing where its time went, which is also kept in a `
     misled_joins   the same with false statistics
     unordered_joins  two of them on keys that lie in no order, so that they must be shuffled
     misled_unordered_joins  the same with false statistics
+    routes         the first of those, with each `shuffle_route` forced
     lookups        one parcel in three tables, alone and then from 128 clients for all its time
     wrong_way      a side that the catalog puts at 10 MB is tens of GB; keys in order, and in none
     reverse        a billion rows are expected, and fifty found

@@ -28,6 +28,7 @@ _STEPS = {
         (lookups, 10),
         (steps.misled_joins, 240),
         (steps.misled_unordered_joins, 300),
+        (steps.routes, 180),
         (steps.lost_machine, 180),
         (steps.wrong_way, 300),
         (steps.reverse, 60),

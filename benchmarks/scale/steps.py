@@ -169,6 +169,14 @@ def misled_unordered_joins(trial: Trial) -> None:
     _run_unordered_joins(trial, mislead(trial), expected)
 
 
+def routes(trial: Trial) -> None:
+    """The statistics stay as they are."""
+    name = UNORDERED_JOINS[0]
+    query = _unordered(name), answers(trial)[name], _LIMITS[f"unordered {name}"]
+    for _, route in itertools.product(range(trial.options.repeats), ("direct", "fetch", "grid")):
+        trial.run("unordered route", route, *query, shuffle_route=route, **_BLIND)
+
+
 def mislead(trial: Trial) -> str:
     """Falsifies the statistics of all freight tables, and returns the name of the lie."""
     trial.lie(LIES[trial.options.lie]({name: trial.true_sizes()[name] for name in TABLES}))
