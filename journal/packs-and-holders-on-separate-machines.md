@@ -11,3 +11,6 @@ Loopback makes sending cheap, and the stand-ins of [the rehearsal](rehearsal-at-
 
 One smaller question comes first, because a mistake on 240 machines costs an hour of all of them. Do the benchmark's scripts work on fresh machines that have none of our packages,
 with mutual TLS, the probe, the generator's totals and a timed loss, and how long does each step take? Four one-core workers and a coordinator answer it.
+
+They do. With a quarter of the usual data for each worker, all steps but `long_queries` took four minutes, and every answer was right. The shuffle of 1.8 s that lost a worker took 3.0.
+The tunnel's work showed as waiting for a core: 31% of the slots' time in that shuffle's join, beside 12% of sending.
