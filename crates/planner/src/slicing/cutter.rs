@@ -245,7 +245,7 @@ impl Cutter {
     }
 
     fn next_window(&mut self) -> Option<Window> {
-        let ((turn, _), run) = self.runs.pop_first()?;
+        let ((turn, _), mut run) = self.runs.pop_first()?;
         let rows_before = self.rows_in_runs;
         self.rows_in_runs -= run.len();
         let rows_a_slice = self.sizing.rows(rows_before as f64 * self.share_kept());
@@ -254,6 +254,17 @@ impl Cutter {
         let groups = self.groups.len().min(SLICES_A_GROUP * self.groups_in_last_window);
         let slices = if is_sample { 1 } else { groups.max(1) };
         let rows = rows_a_slice * slices as f64 / self.share_kept();
+        // A run may have less than a slice for each disk. Several runs together have fewer slices.
+        while self.limits.is_some()
+            && !is_sample
+            && self.together != Together::Neighbours
+            && let Some(next) = self.runs.first_entry()
+            && (run.len() + next.get().len()) as f64 <= rows
+        {
+            let next = next.remove();
+            self.rows_in_runs -= next.len();
+            run = Positions::union([&run, &next]);
+        }
         let ways = self.limits.map_or(1.0, |_| (run.len() as f64 / rows).round().max(1.0)) as u64;
         let length = (run.len() / ways).max(1);
         // A load goes round the disks eight times, so the middles of the runs lie on the same few disks.

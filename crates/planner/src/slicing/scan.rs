@@ -4,6 +4,7 @@ use pivotwell_protocol::{Bytes, FAR_TASKS_A_SLOT, Layout};
 use pivotwell_snapshot::Positions;
 
 use super::cutter::Together;
+use super::sizing::shortest_in_a_crowd;
 use super::{CutLimits, Cutter, Portion, Sizing, Slicer, divide};
 use crate::pipeline::Cut;
 use crate::plan::Scan;
@@ -47,13 +48,20 @@ impl Slicer<'_> {
         if let Some(portions) = self.cut_into_stripes(scan, extent, count) {
             return (portions, None);
         }
-        let rows = (candidates.len() as f64 / count as f64).max(1.0);
         // A slice of the result is a page or a file, whose size matters more than its time. A stage
         // that was cut fine for its fan-out must stay so.
         let is_result = self.fragment.sink.layout == Layout::Result;
-        let sizing = match is_result || self.at_least > 1 {
-            true => Sizing::fixed(rows),
-            false => Sizing::adaptive(rows, self.costs.slots()),
+        let rows = |count: usize| (candidates.len() as f64 / count as f64).max(1.0);
+        let (count, sizing) = match is_result || self.at_least > 1 {
+            true => (count, Sizing::fixed(rows(count))),
+            false => {
+                let work = candidates.len() as f64 * self.pipeline.work / 1e9;
+                let shortest = shortest_in_a_crowd(work, self.costs.capacity);
+                // The estimate of the work may be far too low, so each worker still gets a slice.
+                let most = (work / shortest).max(f64::from(self.costs.capacity.workers));
+                let count = if shortest > 0.0 { count.min(most as usize).max(1) } else { count };
+                (count, Sizing::adaptive(rows(count), self.costs.slots()).no_shorter_than(shortest))
+            }
         };
         let is_long =
             extent.files > SMALL_SCAN.files || count > SMALL_SCAN.slices.min(self.at_most);

@@ -2,9 +2,11 @@
 //!
 //! Short slices make pivots, retries and a stage's end quick. Long ones spare the coordinator, and
 //! leave fewer outputs for the next stage to gather. So slices grow as their stage runs on, start
-//! larger in a large cluster, and shrink as the rows run out.
+//! larger in a large cluster, and shrink as the rows run out. Among many queries they stay longer.
 
 use std::time::Duration;
+
+use crate::Capacity;
 
 /// The seconds for which a slice may hold up a pivot or a retry.
 const LONGEST_SLICE: f64 = 4.0;
@@ -15,6 +17,8 @@ const SHARE_OF_AGE: f64 = 0.05;
 /// How many attempts a second a coordinator starts with ease, and how many at most.
 const EASY_RATE: f64 = 4_000.0;
 const HIGHEST_RATE: f64 = 16_000.0;
+/// Up to so many queries may each start attempts at the highest rate. More must share it.
+const QUERIES_AT_FULL_RATE: f64 = 4.0;
 /// What is left is cut into at least so many slices for each slot, so that all end together.
 const LAST_WAVES: f64 = 2.0;
 /// The rows so far may have been unlike the rest. So slices stay within these factors of the plan.
@@ -27,18 +31,42 @@ pub struct Sizing {
     planned_rows: f64,
     /// The cluster's slots. `None` if all slices keep the planned size.
     slots: Option<f64>,
+    /// The seconds below which no slice shrinks.
+    shortest: f64,
     /// Of the committed slices.
     rows_read: f64,
     busy: Duration,
 }
 
+/// The seconds that each slice should take at least, of a stage with so many seconds of `work`.
+///
+/// Short slices let a stage end evenly, and keep the scheduling thread full. Beside many other queries
+/// they gain nothing, since those use the slots that a stage leaves free as it ends. See
+/// journal/rehearsal-at-full-size.md.
+pub fn shortest_in_a_crowd(work: f64, capacity: Capacity) -> f64 {
+    let excess = (f64::from(capacity.queries) / QUERIES_AT_FULL_RATE - 1.0).max(0.0);
+    let enough = (f64::from(capacity.slots) / EASY_RATE).min(LONGEST_SLICE);
+    (work * excess / HIGHEST_RATE).sqrt().min(enough)
+}
+
 impl Sizing {
     pub fn fixed(planned_rows: f64) -> Self {
-        Self { planned_rows, slots: None, rows_read: 0.0, busy: Duration::ZERO }
+        Self {
+            planned_rows,
+            slots: None,
+            shortest: SHORTEST_SLICE,
+            rows_read: 0.0,
+            busy: Duration::ZERO,
+        }
     }
 
     pub fn adaptive(planned_rows: f64, slots: usize) -> Self {
         Self { slots: Some(slots as f64), ..Self::fixed(planned_rows) }
+    }
+
+    #[must_use]
+    pub fn no_shorter_than(self, seconds: f64) -> Self {
+        Self { shortest: self.shortest.max(seconds), ..self }
     }
 
     pub fn observe(&mut self, rows_read: u64, busy: Duration) {
@@ -58,7 +86,7 @@ impl Sizing {
         let left = rows_left * a_row;
         // Below the square root, starting the slices would take longer than running one.
         let ending = (left / (LAST_WAVES * slots)).max((left / HIGHEST_RATE).sqrt());
-        let rows = (grown / a_row).max(self.planned_rows).min(ending.max(SHORTEST_SLICE) / a_row);
+        let rows = (grown / a_row).max(self.planned_rows).min(ending.max(self.shortest) / a_row);
         rows.clamp(self.planned_rows / MOST_SHRINKING, self.planned_rows * MOST_GROWTH).max(1.0)
     }
 }
