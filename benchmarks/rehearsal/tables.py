@@ -40,9 +40,21 @@ def full_size(suite: str, slots: int, bytes_a_slot: float = BYTES_A_SLOT) -> dic
     """Each table, in the form that `examples/stand_ins/tables.rs` reads."""
     folder = datasets.cached(f"rehearsal-{suite}-{THIN_SCALE}", lambda it: _measure(suite, it))
     thin: dict[str, Description] = json.loads((folder / "tables.json").read_text())
+    if suite == "tpcds":
+        _slow_the_dimensions(thin)
     growing = sum(it["rows"] * it["bytes_a_row"] for it in thin.values() if it["growth"] > 0.5)
     factor = slots * bytes_a_slot / growing
     return {name: _stretched(it, factor, folder / f"{name}.parquet") for name, it in thin.items()}
+
+
+def _slow_the_dimensions(tables: dict[str, Description]) -> None:
+    """Below scale 1, TPC-DS shrinks all tables alike. Above it, only the facts keep pace."""
+    for name, table in tables.items():
+        is_fact = name.endswith(("_sales", "_returns"))
+        table["growth"] = min(table["growth"], 1 if is_fact else 0.5)
+        for column in table["columns"]:
+            if not is_fact or column["name"].endswith("_sk"):
+                column |= {it: min(column[it], 0.5) for it in ("growth", "range_growth")}
 
 
 def _stretched(table: Description, factor: float, sample: Path) -> Description:

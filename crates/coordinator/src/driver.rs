@@ -401,7 +401,8 @@ impl Driver {
             let worker = next.advance();
             tracing::info!(%worker, name = hello.name, address = hello.address, "a worker joined");
             let (mut reports, hang_up) = futures::stream::abortable(reports);
-            self.post(Message::Link { worker, outbox: self.open_outbox(worker, orders), hang_up });
+            let outbox = self.open_outbox(worker, hello.disk.id, orders);
+            self.post(Message::Link { worker, outbox, hang_up });
             self.tell(Event::Reported { worker, report: Report::Hello(hello) });
             let driver = self.clone();
             tokio::spawn(async move {

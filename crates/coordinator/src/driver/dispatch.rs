@@ -8,7 +8,7 @@
 //! its scans. Each link is a queue, so a worker gets its orders in the order in which they were given.
 //! The stream writes all orders that are waiting at once.
 
-use pivotwell_protocol::{Order, WorkerId};
+use pivotwell_protocol::{DiskId, Order, WorkerId};
 use pivotwell_scheduler::ScanTask;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
@@ -52,7 +52,12 @@ impl Dispatcher {
 }
 
 impl Driver {
-    pub(super) fn open_outbox(&self, worker: WorkerId, stream: UnboundedSender<Order>) -> Outbox {
+    pub(super) fn open_outbox(
+        &self,
+        worker: WorkerId,
+        disk: DiskId,
+        stream: UnboundedSender<Order>,
+    ) -> Outbox {
         let (driver, (outbox, mut waiting)) = (self.clone(), unbounded_channel());
         tokio::spawn(async move {
             while let Some(outgoing) = waiting.recv().await {
@@ -61,7 +66,7 @@ impl Driver {
                     Outgoing::Scan(task) => task.into_order(),
                 };
                 if let Order::Run(task) = &mut order {
-                    driver.file_locations.tell(task);
+                    driver.file_locations.tell(task, disk);
                     driver.tails.attach(&mut task.slice, worker);
                 }
                 let _ = stream.send(order);

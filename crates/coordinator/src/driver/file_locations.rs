@@ -8,13 +8,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_planner::query::{Query, TableSnapshot};
-use pivotwell_protocol::{Error, FileId, Holder, Piece, Result, SqlState, Stored, Task};
+use pivotwell_protocol::{
+    DiskId, Error, FileId, Holder, Piece, Result, SqlState, Stored, Task, around,
+};
 use pivotwell_scheduler::Location;
 
 /// Shorter than the silence after which a coordinator is given up.
 const LONG_GAP: Duration = Duration::from_secs(4);
+/// A task of a large load is told of so many disks beside its home.
+const DISKS_NEAR_A_HOME: usize = 64;
 
 /// What knows the disks and the manifests.
 pub trait FileDirectory: Send + Sync {
@@ -80,10 +85,10 @@ impl FileLocations {
     }
 
     /// What the task knew comes last, since it may have been found on a disk and not yet be listed.
-    pub(super) fn tell(&self, task: &mut Task) {
+    pub(super) fn tell(&self, task: &mut Task, own: DiskId) {
         let Some(directory) = self.directory.get() else { return };
         if let Some(disks) = &mut task.disks {
-            *disks = directory.writable();
+            *disks = near(task.home, own, directory.writable());
         }
         let scanned = task.slice.pieces.iter_mut().filter_map(|piece| match piece {
             Piece::Rows(rows) => Some(rows),
@@ -101,9 +106,35 @@ impl FileLocations {
     }
 }
 
+/// Of all writable `disks`, those that a task whose files belong on `home` would ask first, its `own`, and
+/// one of each zone. Among 1,000 disks, the whole list is most of what a load's coordinator sends.
+fn near(home: Option<DiskId>, own: DiskId, disks: Vec<Arc<Holder>>) -> Vec<Arc<Holder>> {
+    let home = disks.iter().find(|it| Some(it.disk) == home);
+    let Some(home) = home.filter(|_| disks.len() > 2 * DISKS_NEAR_A_HOME) else { return disks };
+    let mut near = around(home, &disks, 0);
+    let others = near.split_off(DISKS_NEAR_A_HOME).into_iter();
+    let others = others.unique_by(|it| (it.disk == own, it.zone.clone()));
+    near.extend(others.chain([home.clone()]));
+    near.sort_by_key(|it| it.disk);
+    near
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_task_of_a_large_load_knows_few_disks_and_chooses_the_same_ones() {
+        let disk = |number: u64| {
+            let zone = Some(if number == 500 { 9 } else { number % 2 }.to_string());
+            Arc::new(Holder { disk: DiskId(number), zone, ..Holder::default() })
+        };
+        let all = Vec::from_iter((0..1000).map(disk));
+        let few = near(Some(DiskId(990)), DiskId(300), all.clone());
+        assert!(few.len() < 70 && [300, 500, 990].iter().all(|&it| few.contains(&all[it])));
+        assert_eq!(around(&all[990], &few, 3)[..20], around(&all[990], &all, 3)[..20]);
+        assert_eq!(near(None, DiskId(300), all.clone()), all);
+    }
 
     #[test]
     fn a_file_is_called_lost_only_if_it_was_pinned_all_along() {

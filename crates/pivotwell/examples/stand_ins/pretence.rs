@@ -12,12 +12,13 @@ use anyhow::{Context, Result};
 use datafusion::arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::{cast, prep_null_mask_filter};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_executor::program::{Program, Table};
 use pivotwell_protocol::{
-    ALL_BUCKETS, Blocks, Bytes, ColumnId, Counts, ExchangeId, ExprId, Failure, FileRows, Finished,
-    Join, JoinCounts, Layout, Lookup, Manifest, Operator, Piece, Rows, Scan, Selection, Sink,
-    Source, Span, Step, Task, Value,
+    ALL_BUCKETS, AttemptId, Blocks, BucketRange, Bytes, ColumnId, Counts, ExchangeId, ExprId,
+    Failure, FileRows, Finished, Join, JoinCounts, Layout, Lookup, Manifest, Operator, Piece, Rows,
+    Scan, Selection, Sink, Source, Span, Step, Task, Value,
 };
 
 use crate::flow::{Column, Flow, USUAL_SELECTIVITY, share_below};
@@ -52,6 +53,17 @@ struct Written {
     all: Flow,
     /// The rows of each hot key.
     hot: BTreeMap<u64, f64>,
+    /// Of a relay: the buckets that each output has, and their share of all rows.
+    relayed: HashMap<AttemptId, (BucketRange, f64)>,
+}
+
+impl Written {
+    fn share_in(&self, buckets: &BucketRange) -> f64 {
+        let share = |rows: f64| rows / self.all.rows.max(f64::MIN_POSITIVE);
+        let own = self.hot.iter().filter(|it| buckets.has_hash(*it.0)).map(|it| it.1).sum();
+        let spread = (1.0 - share(self.hot.values().sum())).max(0.0);
+        spread * buckets.share_of(&ALL_BUCKETS) + share(own)
+    }
 }
 
 struct Pretending<'a> {
@@ -87,7 +99,10 @@ impl PretendedQuery {
             Ok(flow) => flow,
             Err(failure) => return failure.map(Err),
         };
-        it.write(&flow, &task.fragment.sink);
+        match task.is_relay {
+            true => it.relay(task, &flow),
+            false => it.write(&flow, &task.fragment.sink),
+        }
         let Pretending { mut finished, nanoseconds, .. } = it;
         finished.outputs.rotate_right(1);
         finished.counts.written = finished.outputs[0].size.rows;
@@ -293,10 +308,10 @@ impl Pretending<'_> {
     /// All rows of the exchanges that `side` names.
     fn whole_side(&self, side: &[Blocks]) -> Flow {
         let (exchanges, mut flow) = (self.query.exchanges.lock(), Flow::default());
-        for same in side.chunk_by(|a, b| a.exchange == b.exchange) {
+        for exchange in side.iter().map(|it| it.exchange).dedup().unique() {
             let written = match self.is_lookup {
-                true => self.parts.get(same[0].exchange.index()),
-                false => exchanges.get(&same[0].exchange).map(|it| &it.all),
+                true => self.parts.get(exchange.index()),
+                false => exchanges.get(&exchange).map(|it| &it.all),
             };
             let Some(written) = written else { continue };
             flow.rows += written.rows;
@@ -305,21 +320,48 @@ impl Pretending<'_> {
         flow
     }
 
+    /// A relay's exchange has the rows and the hot keys of its inputs, and each output has only some buckets.
+    fn relay(&mut self, task: &Task, flow: &Flow) {
+        let blocks = Vec::from_iter(task.slice.pieces.iter().filter_map(|piece| match piece {
+            Piece::Blocks(blocks) => Some(blocks.clone()),
+            Piece::Rows(_) => None,
+        }));
+        let ranges = blocks.iter().map(|it| it.selection.buckets().prefixes);
+        let around = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let (all, sink) = (self.whole_side(&blocks), &task.fragment.sink);
+        let mut exchanges = self.query.exchanges.lock();
+        if exchanges.get(&sink.exchange).is_none_or(|it| it.all.rows < all.rows) {
+            let inputs = blocks.iter().map(|it| it.exchange).unique();
+            let hot = inputs.filter_map(|it| exchanges.get(&it)).flat_map(|it| it.hot.clone());
+            let hot = hot.into_grouping_map().sum().into_iter().collect();
+            let written = exchanges.entry(sink.exchange).or_default();
+            (written.all, written.hot) = (all, hot);
+        }
+        let own = around.map_or(ALL_BUCKETS, |prefixes| BucketRange { prefixes });
+        exchanges.entry(sink.exchange).and_modify(|written| {
+            let share = written.share_in(&own).max(f64::MIN_POSITIVE);
+            written.relayed.insert(task.attempt, (own, share));
+        });
+        self.finished.outputs.push(flow.output(sink, whole(flow.rows)));
+    }
+
     fn read(&mut self, blocks: &[Blocks]) -> Flow {
         let mut flow = Flow { rows: 0.0, ..self.whole_side(blocks) };
+        let exchanges = self.query.exchanges.lock();
         for Blocks { exchange, outputs, selection } in blocks {
             let listed = self.manifests.get(exchange).and_then(|it| it.locate(outputs));
-            let rows = listed.unwrap_or_default().iter().map(|it| it.rows).sum::<Rows>().0 as f64;
-            let exchanges = self.query.exchanges.lock();
-            let Some(Written { all, hot }) = exchanges.get(exchange) else { continue };
-            let (mut spread, mut own) = (1.0, 0.0);
-            for (&hash, hot_rows) in hot {
-                spread -= hot_rows / all.rows;
-                own += if selection.buckets().has_hash(hash) { hot_rows / all.rows } else { 0.0 };
-            }
-            let in_buckets = selection.buckets().share_of(&ALL_BUCKETS);
-            flow.rows += rows * (spread.max(0.0) + own / in_buckets) * share_of(selection);
+            let Some((listed, written)) = listed.zip(exchanges.get(exchange)) else { continue };
+            let wanted = selection.buckets();
+            let of_all = written.share_in(&wanted);
+            let rows = listed.iter().map(|output| {
+                let share = written.relayed.get(&output.attempt).map_or(of_all, |(own, share)| {
+                    own.overlap(&wanted).map_or(0.0, |it| written.share_in(&it) / share)
+                });
+                output.rows.0 as f64 * share
+            });
+            flow.rows += rows.sum::<f64>() * share_of(selection) / wanted.share_of(&ALL_BUCKETS);
         }
+        drop(exchanges);
         flow.columns.values_mut().for_each(|it| it.is_ordered = false);
         let width: f64 = flow.columns.values().map(|it| it.width).sum();
         self.finished.counts.shuffled += Bytes((flow.rows * width) as u64);
@@ -330,7 +372,7 @@ impl Pretending<'_> {
     fn write(&mut self, flow: &Flow, sink: &Sink) {
         let output = flow.output(sink, whole(flow.rows));
         let mut exchanges = self.query.exchanges.lock();
-        let Written { all, hot } = exchanges.entry(sink.exchange).or_default();
+        let Written { all, hot, .. } = exchanges.entry(sink.exchange).or_default();
         all.rows += output.size.rows.0 as f64;
         for &id in &sink.columns {
             let Column { span, .. } = flow.column(id);
@@ -339,8 +381,7 @@ impl Pretending<'_> {
         }
         output.hot_keys.iter().for_each(|it| *hot.entry(it.0).or_default() += it.1.0 as f64);
         if sink.layout == Layout::Hashed(Vec::new()) {
-            hot.insert(0, all.rows.max(f64::MIN_POSITIVE));
-            all.rows = all.rows.max(f64::MIN_POSITIVE);
+            hot.insert(0, all.rows);
         }
         self.nanoseconds += flow.rows * TO_SHUFFLE;
         self.finished.outputs.push(output);

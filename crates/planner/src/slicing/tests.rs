@@ -148,3 +148,29 @@ fn every_prefix_of_a_long_scan_is_spread_over_the_table_and_later_slices_have_on
         assert!(disks.next().is_some_and(|first| disks.all(|disk| disk == first)));
     }
 }
+
+/// A load has gone eight times round 100 disks. Each disk's share takes a second.
+#[test]
+fn among_many_queries_a_scan_has_a_few_long_slices_for_each_disk() {
+    let rows = table(&Vec::from_iter((0..8000).map(|at| (at / 10 % 100, vec![(FILE_ROWS, 0)]))));
+    let slices_among = |queries| {
+        let worker_memory = Bytes::mib(1024);
+        let capacity = crate::Capacity { workers: 100, slots: 3200, worker_memory, queries };
+        let shortest = sizing::shortest_in_a_crowd(100.0, capacity);
+        let planned = FILE_ROWS as f64 * (80.0 * shortest).max(1.0);
+        let sizing = Sizing::adaptive(planned, 3200).no_shorter_than(shortest);
+        let (all, limits) = (rows.positions(), Some(CutLimits { files: 2048, slices: 64 }));
+        let mut cutter =
+            Cutter::new(&rows, all, Wanted::default(), sizing, limits, Together::Homes);
+        let mut slices = 0;
+        while !cutter.is_done() {
+            for Portion { read, .. } in cutter.cut(usize::MAX) {
+                cutter.sizing.observe(read.len(), Duration::from_micros(125 * read.len()));
+                slices += 1;
+            }
+        }
+        slices
+    };
+    let [alone, few, crowd] = [0, 4, 200].map(slices_among);
+    assert!(alone == few && alone > 2000 && crowd < 500, "{alone}, {few}, {crowd}");
+}
