@@ -146,6 +146,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is a ratio timed on a machine that drifts?](timing.md) | A query's variants run in turns, with a cluster for each lie. |
 | [How is a query's time measured?](query-costs.md) | By the wall clock at each change of step, and the processor's at most every 0.5 ms. |
 | [How is it known where a stage waits?](where-the-time-goes.md) | By a clock that runs at the free slots over the waiting attempts. |
+| [How are walls found before many machines are borrowed?](rehearsal-at-full-size.md) | A real coordinator loads and queries stretched tables on stand-ins. |
+| [Do packs and staying with the holders work on separate machines?](packs-and-holders-on-separate-machines.md) | The questions for 16 and 240 machines. |
 | [How do we compare with other engines honestly?](peers.md) | Each on its own loaded tables, with half of the new queries held out. [Earlier figures](earlier-benchmarks.md) flattered us. |
 | [How fast are we after narrow rows?](speed-after-narrow-rows.md) | 1.0 to 1.8 times the faster peer's time. One query has doubled. |
 | [Why was the build slow?](build-time.md) | Tree walks and async entry points were compiled again for each use. |
@@ -160,6 +162,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How were the two lines united?](uniting/README.md) | With the one's structure and the other's rules. The freight joins take 1.03 of their time. |
 | [Which fixes never reached a release?](fixes-that-were-lost.md) | About 25, of which most have left only their ids. |
 | [Where does the time go on 999 machines?](where-the-time-goes.md) | Half of a join is its tail, and a shuffle takes seven times the network's limit. |
+| [How are walls found before many machines are borrowed?](rehearsal-at-full-size.md) | A real coordinator loads and queries stretched tables on stand-ins. |
+| [Do packs and staying with the holders work on separate machines?](packs-and-holders-on-separate-machines.md) | The questions for 16 and 240 machines. |
 | [What do shorter loops in scans, joins and shuffles gain?](blocks-and-narrow-codes.md) | About 4% of the processor time. |
 | [How fast after joins in place?](speed-after-joins-in-place.md) | From 0.88 to 1.97 of the faster peer's time. |
 | [And on queries that were held out?](held-out-queries.md) | Slower than on those that we tuned to. Three others break the fifth promise. |
