@@ -76,7 +76,9 @@ impl Fleet {
                 for (disk, id, size) in files.iter().flat_map(load::copies) {
                     self.disks[disk.0 as usize - 1].lock().add(id, size);
                 }
-                let encoded = files.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>();
+                // No file comes with a summary of its rows.
+                let encoded = files.iter().map(|file| postcard::to_stdvec(&(file, None::<()>)));
+                let encoded = encoded.collect::<Result<Vec<_>, _>>();
                 (vec![Arc::new(BinaryArray::from_iter_values(encoded?)) as ArrayRef], files.len())
             }
             _ => {
