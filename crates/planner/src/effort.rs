@@ -133,6 +133,15 @@ impl Effort {
         self.left.fetch_sub(steps as i64, Relaxed) > steps as i64
     }
 
+    /// Has `estimate` done with the steps of one call, and leaves no trace of that. So a replay need not do it.
+    pub fn free_of_charge<T>(&self, estimate: impl FnOnce() -> T) -> T {
+        let accounts = [&self.left, &self.fuel];
+        let before = accounts.map(|it| it.swap(STEPS_A_CALL, Relaxed));
+        let outcome = estimate();
+        accounts.into_iter().zip(before).for_each(|(it, steps)| it.store(steps, Relaxed));
+        outcome
+    }
+
     pub fn is_spent(&self) -> bool {
         self.left.load(Relaxed) <= 0
     }

@@ -113,6 +113,12 @@ impl Forecast {
         self.uncut_rows = uncut_rows;
     }
 
+    /// A slice that has not committed has only so many `rows` from now on, and begins again.
+    pub fn shrink(&mut self, slice: usize, rows: f64) {
+        self.withdraw(slice);
+        self.unbegun_rows += rows - std::mem::replace(&mut self.rows[slice], rows);
+    }
+
     /// Takes the latest counts of a slice that has not committed. Returns the work since its last.
     pub fn report(&mut self, slice: usize, counts: &Counts) -> f64 {
         let (now, rows) = (Flow::counted(counts), self.rows[slice].max(1.0));

@@ -45,6 +45,7 @@ mod table_rows;
 #[cfg(test)]
 mod tests;
 mod translate;
+mod work_left;
 
 pub use cost::Capacity;
 pub use in_place::BuildTables;
@@ -52,3 +53,4 @@ pub use planner::{Command, Planner};
 pub use profile::Versions;
 pub use relay::{Bypass, Homes, Routing, Tie};
 pub use stage::{PlannedSlice, Stage, StageScan};
+pub use work_left::WorkLeft;

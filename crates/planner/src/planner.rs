@@ -35,6 +35,12 @@ pub enum Command {
         slices: Vec<PlannedSlice>,
         uncut: usize,
     },
+    /// The slice is from now on the first of these `parts`, and the others are further slices.
+    Divide {
+        stage: StageId,
+        slice: usize,
+        parts: Vec<PlannedSlice>,
+    },
     /// Retire the stage's uncommitted slices. None of them may commit from now on.
     Stop(StageId),
     /// Retire this one slice, which has never committed. A later stage will have its rows.

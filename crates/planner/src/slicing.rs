@@ -2,6 +2,7 @@
 //! worth its messages. The sizes are true ones, so a plan never fixes a width beforehand.
 
 mod cutter;
+mod divide;
 mod scan;
 mod shuffle;
 mod sizing;

@@ -150,6 +150,7 @@ impl Story {
                 }
                 Command::Fail(error) => panic!("{error}"),
                 Command::Discard(_) | Command::Release(_) | Command::Bypass | Command::Finish => {}
+                Command::Divide { .. } => unreachable!("no story asks for a division"),
             }
         }
         if self.planner.is_paused() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// An attempt that has waited this long gets one turn whatever its precedence. So it notices a
 /// cancellation, and reads on before its sources give it up.
 pub const LONGEST_WAIT_FOR_A_TURN: Duration = Duration::from_millis(200);
-/// Queries that are due later than this take turns evenly.
+/// How far a query can fall back unknown to its coordinator, which soon learns what its attempts take.
 const LATEST: Duration = Duration::from_secs(10);
 /// How fast a query falls back, by the square of the seconds that it computes unknown to its
 /// coordinator. An attempt that never ends has reached [`LATEST`] after 0.6 s.
@@ -39,7 +39,7 @@ impl Precedence {
     pub fn rank(&self) -> Duration {
         let overrun =
             self.computed.mul_f64(1.0 + FALLING_BACK * self.computed.as_secs_f64().powi(2));
-        self.due.max(overrun).min(LATEST)
+        self.due.max(overrun.min(LATEST))
     }
 }
 
@@ -48,8 +48,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_query_of_a_minute_goes_ahead_of_one_of_an_hour() {
+        let [minute, hour] = [60, 3600].map(|it| Precedence::new(Duration::from_secs(it)));
+        assert!(minute.rank() < hour.rank());
+    }
+
+    #[test]
     fn a_task_that_was_taken_for_short_soon_ranks_with_the_longest() {
-        let (mut endless, report) = (Precedence::default(), Precedence::new(Duration::MAX));
+        let (mut endless, report) = (Precedence::default(), Precedence::new(LATEST));
         endless.charge(Duration::from_millis(100), 1);
         assert!(endless.rank() < report.rank());
         endless.charge(Duration::from_millis(500), 1);

@@ -69,6 +69,8 @@ pub enum Wait {
     Holder,
     #[display("disk: it has made room for other queries, and goes on when they have ended")]
     Scratch,
+    #[display("disk: queries that will end sooner need the room")]
+    Room,
     #[display("a retry: a task has failed")]
     Retry,
 }

@@ -4,7 +4,9 @@
 //! Each part of [`QueryExecution`] owns its state. The decisions that span several parts are in the
 //! modules beneath this one: placement, speculation, recovery, late holders and takeover.
 
+mod bounding;
 mod late_holders;
+mod need;
 mod outgrown;
 mod placement;
 mod precautions;
@@ -25,6 +27,8 @@ use pivotwell_protocol::{
     Term, Totals, Usage, WorkerId,
 };
 
+use self::bounding::Underway;
+use self::need::LaterStages;
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
 use self::precautions::Precautions;
 use self::state::{QueryState, Standing};
@@ -66,6 +70,8 @@ pub struct QueryExecution {
     stalls: Stalls,
     /// It has made room on the disks, and starts no attempts.
     is_suspended: bool,
+    /// It waits for its turn for that room, and starts none either.
+    is_held_back: bool,
     precautions: Precautions,
     poison: Poison,
     files: MissingFiles,
@@ -73,6 +79,8 @@ pub struct QueryExecution {
     trace: Box<Trace>,
     /// The slot time that the query has used.
     service: Duration,
+    underway: Underway,
+    later_stages: LaterStages,
     /// One more than the times that the query has started over.
     starts: u32,
     /// Where the next search for stragglers begins.
@@ -176,12 +184,15 @@ impl QueryExecution {
             exclusions: Exclusions::default(),
             stalls: Stalls::default(),
             is_suspended: false,
+            is_held_back: false,
             precautions: Precautions::default(),
             poison: Poison::default(),
             files: MissingFiles::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
             trace: Box::default(),
             service: Duration::ZERO,
+            underway: Underway::default(),
+            later_stages: LaterStages::default(),
             starts: 1,
             next_to_examine: AttemptId::default(),
         }
@@ -241,7 +252,8 @@ impl QueryExecution {
 
     /// Takes what a worker has used, also for attempts that have failed or were dismissed.
     pub fn used(&mut self, cx: &mut Context<'_>, worker: WorkerId, usage: Usage) {
-        for &(_, stage, ref attempt) in &usage.attempts {
+        for &(id, stage, ref attempt) in &usage.attempts {
+            self.note_slot_time(id, attempt.busy);
             if let Some(locality) = self.ledger.locality_mut(stage) {
                 locality.note_bytes_read(attempt.scanned);
             }
@@ -291,6 +303,9 @@ impl QueryExecution {
                 self.consult(cx, |planner| planner.progress(stage, slice, counts));
             }
             Entry::Bypassed => self.bypass_relays(cx),
+            Entry::Divided { stage, slice, ways } => {
+                self.consult(cx, |planner| planner.divide(stage, slice, ways));
+            }
             Entry::Cut(stage) => self.consult(cx, |planner| planner.cut_more(stage)),
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
@@ -333,6 +348,7 @@ impl QueryExecution {
                     self.journal.log(Adaptation { rows_streamed, ..adaptation });
                 }
                 Command::Launch(mut stage) => {
+                    self.later_stages.is_stale = true;
                     self.journal.note_launch(&stage);
                     if let Some(takeover) = &self.takeover {
                         stage.rename_workers(|worker| takeover.current_id(worker));
@@ -343,7 +359,12 @@ impl QueryExecution {
                     self.journal.note_slices(&slices);
                     self.ledger.extend_stage(stage, slices, uncut);
                 }
+                Command::Divide { stage, slice, parts } => {
+                    self.journal.note_slices(&parts);
+                    self.ledger.divide_slice(stage, slice, parts);
+                }
                 Command::Stop(stage) => {
+                    self.later_stages.is_stale = true;
                     let dismissed = self.ledger.retire(stage);
                     self.dismiss(cx, dismissed, DiscardReason::Pivot);
                 }
@@ -394,6 +415,7 @@ impl QueryExecution {
         if self.state.has_ended() {
             return;
         }
+        self.later_stages.refresh(&self.planner, cx.now);
         self.releases.collect(cx, self.term.query, &self.ledger);
         let delivered = self.releases.deliver(cx, self.term.query, &self.journal);
         let QueryState::Finishing(_, outcome) = &self.state else { return };
@@ -407,6 +429,7 @@ impl QueryExecution {
     /// Has workers stop these attempts, and drop what they wrote.
     fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed, reason: DiscardReason) {
         for (attempt, worker) in dismissed {
+            self.underway.end(attempt);
             self.trace.ended(cx.now, attempt, AttemptOutcome::Dismissed);
             self.trace.expenses.dismissed(cx.now, attempt, reason);
             cx.send(worker, Order::Cancel { query: self.term.query, attempt });
@@ -451,6 +474,7 @@ impl QueryExecution {
             Err(failure) => return self.failed(cx, id, failure),
         };
         self.service += finished.counts.busy;
+        self.underway.end(id);
         let fragment = &self.ledger.stage(attempt.stage).stage.fragment;
         let marks = fragment.side_sinks().map(|sink| sink.exchange);
         if !finished

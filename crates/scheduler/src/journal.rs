@@ -87,6 +87,12 @@ pub enum Entry<'a> {
     Continue,
     /// The disks had no room for relays, so the stages that had any read from the writers.
     Bypassed,
+    /// A waiting slice would have taken too long.
+    Divided {
+        stage: StageId,
+        slice: usize,
+        ways: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -100,6 +100,10 @@ pub struct SliceEntry {
     pub weight: f64,
     /// What its running attempt has read of exchanges so far.
     pub shuffled: Bytes,
+    /// The most slot time that an attempt at it has reported before its end.
+    pub unfinished: Duration,
+    /// It came of a division.
+    pub is_part: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -471,7 +475,7 @@ impl Ledger {
         let other_attempts = self.set(stage, slice, SliceState::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
         entry.committed_on.insert(worker);
-        let Timing { commits, weight, took, busy, shuffled } = &mut entry.timing;
+        let Timing { commits, weight, took, busy, shuffled, .. } = &mut entry.timing;
         *commits += 1;
         *weight += entry.slices[slice].weight;
         *took += now.saturating_sub(started_at);

@@ -177,6 +177,11 @@ impl Locality {
         self.set_owner(slice, owner);
     }
 
+    /// Of a slice that neither waits nor runs.
+    pub fn set_weight(&mut self, slice: usize, weight: f64) {
+        self.slices.get_mut(slice).into_iter().for_each(|it| it.weight = weight);
+    }
+
     fn set_owner(&mut self, slice: usize, owner: Option<usize>) {
         let HeldSlice { weight, owner: known, .. } = &mut self.slices[slice];
         if let Some(before) = std::mem::replace(known, owner).map(|it| &mut self.holders[it]) {

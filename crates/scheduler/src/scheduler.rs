@@ -1,5 +1,6 @@
 //! The state machine over all queries: it routes events, admits queries and shares out the slots.
 
+mod room;
 mod scratch;
 
 use std::cmp::Reverse;
@@ -482,6 +483,7 @@ impl Scheduler {
         self.with_each_query(actions, |execution, cx| {
             draining.iter().for_each(|&leaver| execution.prepare_for_leaving(cx, leaver));
             execution.take_precautions(cx, &draining, queries);
+            execution.bound_attempts(cx);
             execution.tend_late_holders(cx);
             execution.tend_takeover(cx);
             execution.search_for_files(cx);

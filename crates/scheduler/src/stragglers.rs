@@ -39,6 +39,8 @@ pub struct Timing {
     /// The time that they had a core for.
     pub busy: Duration,
     pub shuffled: Bytes,
+    /// The most seconds, for a weight of one, that any attempt has reported before its end.
+    pub longest_unfinished: f64,
 }
 
 /// The logarithm of how many times longer than the others a worker has lately needed.

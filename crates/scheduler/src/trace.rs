@@ -105,6 +105,8 @@ impl Trace {
                 self.stages.insert(stage.id, trace);
             } else if let Command::Extend { stage, slices, .. } = command {
                 self.stages.entry(*stage).and_modify(|it| it.slices += slices.len() as u64);
+            } else if let Command::Divide { stage, parts, .. } = command {
+                self.stages.entry(*stage).and_modify(|it| it.slices += parts.len() as u64 - 1);
             }
         }
         commands

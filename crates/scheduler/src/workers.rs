@@ -43,6 +43,8 @@ const READMITTED_FOR: Duration = Duration::from_secs(30);
 const BUSY_FACTOR: f64 = 0.5;
 /// In a cluster that has lost none lately, each worker is expected to last this long.
 const USUAL_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A longer silence costs queries about as much as the loss of its worker.
+const SILENCE_OF_A_FAULT: Duration = Duration::from_secs(3);
 /// The share of a worker's scratch space beyond which the scheduler minds it.
 pub const FILLING_UP: f64 = 0.5;
 const FULLER_BY: f64 = 0.1;
@@ -153,6 +155,8 @@ pub struct Workers {
     sent: Fading<10>,
     /// The workers that have lately left without draining.
     losses: Fading<300>,
+    /// The same with a short memory, and with those that have come back after a long silence.
+    recent_faults: Fading<30>,
     /// Of all workers, as of the last tick.
     tasks: usize,
     mean_fill: f64,
@@ -436,10 +440,15 @@ impl Workers {
         away.map(|it| it.hello.memory_budget).chain(departed.map(|it| it.0))
     }
 
+    /// How often a worker is lost, or falls silent, without warning.
+    pub fn faults_a_second(&self, now: Duration) -> f64 {
+        let usual_rate = self.all.len().max(1) as f64 / USUAL_LIFE.as_secs_f64();
+        usual_rate + self.losses.rate(now).max(self.recent_faults.rate(now))
+    }
+
     /// How many workers will probably be lost without warning `within` this time.
     pub fn expected_losses(&self, within: Duration, now: Duration) -> f64 {
-        let usual_rate = self.all.len() as f64 / USUAL_LIFE.as_secs_f64();
-        (usual_rate + self.losses.rate(now)) * within.as_secs_f64()
+        self.faults_a_second(now) * within.as_secs_f64()
     }
 
     pub fn remove(&mut self, id: WorkerId, now: Duration) -> Option<Worker> {
@@ -455,6 +464,7 @@ impl Workers {
         worker.running.iter().for_each(|&task| self.serve_credits.give_back(id, task));
         if !worker.draining {
             self.losses.add(1.0, now);
+            self.recent_faults.add(1.0, now);
         }
         self.is_changed = true;
         Some(worker)
@@ -517,6 +527,9 @@ impl Workers {
         let was_silent = worker.liveness == Liveness::Silent;
         if was_silent {
             worker.catches_up_until = now + silence;
+            if silence > SILENCE_OF_A_FAULT {
+                self.recent_faults.add(1.0, now);
+            }
             self.silent.remove(&id);
             self.update(id, |worker| worker.liveness = Liveness::Active);
             self.links.forget_calls_to(id);
@@ -645,6 +658,10 @@ impl Workers {
     /// Whether the worker's scratch space is filling up, and ahead of the others'.
     pub fn is_short_of_scratch(&self, worker: &Worker) -> bool {
         worker.scratch.fill() > FILLING_UP.max(self.mean_fill + FULLER_BY)
+    }
+
+    pub fn are_disks_filling(&self) -> bool {
+        self.mean_fill > FILLING_UP
     }
 
     pub fn silent(&self) -> &BTreeSet<WorkerId> {

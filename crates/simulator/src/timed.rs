@@ -162,6 +162,29 @@ impl Cluster {
         ended
     }
 
+    /// Each of so many users sends a query at once.
+    pub fn all_at_once(&mut self, kind: Kind, count: usize) -> Vec<Ended> {
+        self.users = count as u64;
+        (0..count).for_each(|_| self.submit(kind));
+        std::iter::repeat_with(|| self.step()).flatten().take(count).collect()
+    }
+
+    /// Runs a query once so many users have each run a [`Kind::Report`] for this long. Those go on.
+    pub fn beside_reports(&mut self, kind: Kind, count: usize, after: Duration) -> Ended {
+        self.users = count as u64 + 1;
+        (0..count).for_each(|_| self.submit(Kind::Report));
+        let end = self.now + after;
+        while self.now < end {
+            self.step();
+        }
+        self.submit(kind);
+        loop {
+            if let Some(ended) = self.step().into_iter().find(|it| it.kind == kind) {
+                return ended;
+            }
+        }
+    }
+
     fn submit(&mut self, kind: Kind) {
         let Some(capacity) = self.scheduler.capacity() else { return };
         let (query, (case, asked)) =

@@ -19,17 +19,14 @@ use crate::locality::{Choice, LOOKAHEAD};
 use crate::poison::Allowed;
 use crate::scan_task::ScanTask;
 use crate::serve_credit::Loan;
-use crate::shares::{Length, Need};
-use crate::workers::{Worker, Workers};
+use crate::shares::Length;
+use crate::workers::Worker;
 
 /// How many of the least loaded workers to look at for tasks that would give way.
 pub const WORKERS_CONSIDERED: usize = 16;
 /// How many of its oldest waiting stages a busy query looks at after each event. A deep recursion
 /// that has lost its worker has thousands, each of which waits for the one before.
-const STAGES_CONSIDERED: usize = 128;
-/// A query claims no more of the cluster's time in advance than this, so long ones advance side by
-/// side, and a wrong estimate earns little.
-const LONGEST_CLAIM: Duration = Duration::from_secs(2);
+pub const STAGES_CONSIDERED: usize = 128;
 /// The most attempts that a queued query runs at once, on its admission budget.
 const ATTEMPTS_WHILE_QUEUED: usize = 4;
 
@@ -37,7 +34,7 @@ const ATTEMPTS_WHILE_QUEUED: usize = 4;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Placing {
     Done,
-    /// It has had more of a long scan cut, and can be asked again.
+    /// It has had more of a long scan cut, or a slice divided, and can be asked again.
     Cut,
     /// It has balanced a scan's slices among so many holders, and can be asked again.
     Balanced(usize),
@@ -73,31 +70,6 @@ impl Placing {
 }
 
 impl QueryExecution {
-    /// The slot time that the query has used and still wants. One that waits for admission or for its
-    /// client wants none, so that it saves up no claim meanwhile.
-    pub fn need(&self, workers: &Workers) -> Need {
-        if self.is_queued() && !self.has_admission_budget_left()
-            || self.is_ahead_of_client()
-            || self.is_suspended()
-        {
-            return Need { used: self.service, ..Need::default() };
-        }
-        let usual = |stage: &StageId| {
-            let entry = self.ledger.stage(*stage);
-            entry
-                .timing
-                .busy
-                .checked_div(entry.timing.commits)
-                .unwrap_or_else(|| workers.cost_calibration.expect(entry.stage.usual))
-        };
-        let waiting = (self.ledger.wanting().iter().take(STAGES_CONSIDERED))
-            .map(|stage| usual(stage) * self.ledger.stage(*stage).backlog().min(1 << 24) as u32);
-        let newest = self.ledger.attempts().values().next_back().map(|it| usual(&it.stage));
-        let running = newest.unwrap_or_default() * self.ledger.attempts().len() as u32;
-        let wanted = (waiting.sum::<Duration>() + running).min(LONGEST_CLAIM * workers.slots());
-        Need { used: self.service, wanted, waits: self.wants_slots() }
-    }
-
     /// Whether the query has a slice to start, and may start it.
     pub fn wants_slots(&self) -> bool {
         let allowed = !self.is_queued()
@@ -105,6 +77,7 @@ impl QueryExecution {
                 && self.ledger.attempts().len() < ATTEMPTS_WHILE_QUEUED;
         let held = self.journal.has_unsaved_pivot()
             || self.is_suspended()
+            || self.is_held_back()
             || self.awaits_claims()
             || self.files.hold_up_the_query();
         !self.ledger.wanting().is_empty() && !held && allowed
@@ -130,6 +103,9 @@ impl QueryExecution {
         if !self.is_at_rest() {
             return None;
         }
+        if self.is_held_back() {
+            return Some(Wait::Room);
+        }
         if self.journal.is_awaited() {
             return Some(Wait::Catalog);
         }
@@ -148,7 +124,7 @@ impl QueryExecution {
         self.ledger.attempts().len() == self.releases.unfetched()
     }
 
-    fn is_ahead_of_client(&self) -> bool {
+    pub(super) fn is_ahead_of_client(&self) -> bool {
         let wanting = self.ledger.wanting();
         !wanting.is_empty() && wanting.iter().all(|it| self.awaits_client(self.ledger.stage(*it)))
     }
@@ -175,6 +151,11 @@ impl QueryExecution {
             match ready.then(|| self.choose(cx, stage)).flatten() {
                 Some(Choice::Run(slice, _))
                     if !self.ledger.has_relayed_inputs(self.ledger.stage(stage), slice) => {}
+                Some(Choice::Run(slice, _) | Choice::RunFromAfar(slice, ..))
+                    if self.divide_if_long(cx, stage, slice) =>
+                {
+                    return Placing::Cut;
+                }
                 Some(Choice::Run(slice, worker)) => {
                     self.dispatch(cx, stage, slice, worker, None);
                     return Placing::Done;

@@ -1,8 +1,9 @@
 //! Copies a query's outputs ahead of the loss of their holder, where that costs less than the loss would.
 //!
 //! A draining worker is sure to leave, so it hands over all that is still needed. Any other may be lost
-//! at the rate that the cluster has lately seen, so a sealed exchange is copied if it is small for the
-//! work behind it. No reader waits for these copies.
+//! at the rate that the cluster has lately seen, so an exchange is copied if it is small for the work
+//! behind it. That begins while it is written, or a long stage might lose its outputs as fast as it makes
+//! them. No reader waits for these copies, and none is made while the disks are filling up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +16,9 @@ use crate::workers::Worker;
 
 /// Nothing is copied for a younger query, which will probably end before its holders leave.
 const YOUNGEST_QUERY: Duration = Duration::from_secs(1);
-const TIME_BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
+/// In seconds, or else this share of the time between two faults.
+const TIME_BETWEEN_REVIEWS: f64 = 1.0;
+const SHARE_OF_CALM: f64 = 0.05;
 /// The slot time of a copy at both of its ends, for each byte and for each output.
 const COPYING_A_BYTE: Duration = Duration::from_nanos(10);
 const COPYING_AN_OUTPUT: Duration = Duration::from_millis(3);
@@ -51,10 +54,12 @@ impl QueryExecution {
             }
         }
         if is_review_due {
-            self.precautions.review_at = cx.now + TIME_BETWEEN_REVIEWS;
+            let calm = SHARE_OF_CALM / cx.workers.faults_a_second(cx.now);
+            self.precautions.review_at =
+                cx.now + Duration::from_secs_f64(calm.min(TIME_BETWEEN_REVIEWS));
             let has_target = workers as usize + draining.len() > 1;
             self.ledger.retire_copies(|exchange| has_target && needed.contains(&exchange));
-            if workers < 2 {
+            if workers < 2 || cx.workers.are_disks_filling() {
                 return;
             }
             let slots = cx.workers.slots().div_ceil(queries as u32);
@@ -68,7 +73,7 @@ impl QueryExecution {
 
     /// A query is expected to go on for as long as it has run, with an equal share of the slots.
     fn is_worth_copying(&self, cx: &Context<'_>, exchange: ExchangeId, loss: Duration) -> bool {
-        let Some((bytes, outputs)) = self.ledger.sealed_size(exchange) else { return false };
+        let Some((bytes, outputs)) = self.ledger.size_so_far(exchange) else { return false };
         let copying = COPYING_A_BYTE.mul_f64(bytes.0 as f64) + COPYING_AN_OUTPUT * outputs as u32;
         // Time in the queue, or behind a client that does not read, says nothing of the work to come.
         let losses = cx.workers.expected_losses(self.age(cx.now).min(self.service), cx.now);

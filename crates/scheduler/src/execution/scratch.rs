@@ -38,6 +38,23 @@ impl QueryExecution {
         self.is_suspended
     }
 
+    /// A query that is held back keeps its outputs, and starts nothing.
+    pub fn hold_back(&mut self, is_held_back: bool) {
+        self.is_held_back = is_held_back;
+    }
+
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back
+    }
+
+    /// Deletes the replicas of outputs that can be computed again. Says whether there were any.
+    pub fn drop_spare_copies(&mut self, cx: &mut Context<'_>) -> bool {
+        let dropped = self.ledger.drop_spare_copies();
+        let any = !dropped.is_empty();
+        self.dismiss(cx, dropped, DiscardReason::DiskFull);
+        any
+    }
+
     fn drop_outputs(&mut self, cx: &mut Context<'_>, kept: &BTreeSet<ExchangeId>) -> bool {
         let dropped = self.ledger.drop_outputs(kept);
         let any = !dropped.is_empty();

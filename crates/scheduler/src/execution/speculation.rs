@@ -8,7 +8,7 @@ use pivotwell_protocol::{AttemptId, Counts, WorkerId};
 
 use super::QueryExecution;
 use crate::context::Context;
-use crate::ledger::{Attempt, SliceState};
+use crate::ledger::{Attempt, SliceEntry, SliceState};
 use crate::serve_credit::Loan;
 use crate::shares::Length;
 use crate::stragglers::LAST_WAVE;
@@ -34,8 +34,10 @@ impl QueryExecution {
             locality.note_commit(won, rows as f64, cx.now);
         }
         let entry = self.ledger.stage(won.stage);
-        let growth = entry.slices[won.slice].weight.max(1.0);
+        let SliceEntry { weight, is_part, .. } = entry.slices[won.slice];
+        let growth = if is_part { weight } else { weight.max(1.0) };
         cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy.div_f64(growth));
+        self.later_stages.note_commit(entry.stage.usual.mul_f64(growth), counts.busy);
         if entry.timing.commits >= FEWEST_TELLING
             && let Some(usual) = entry.usual(won.slice, entry.timing.busy.as_secs_f64())
             && usual > SHORTEST_TELLING.as_secs_f64()

@@ -6,6 +6,7 @@ use std::time::Duration;
 use pivotwell_protocol::{Bytes, ExchangeId, StageId, WorkerId};
 
 use super::{Dismissed, ExchangeEntry, Ledger, OutputEntry, SliceState, StageEntry};
+use super::replicas::Replica;
 
 /// The holder of an output that was deleted to make room.
 pub const DROPPED: WorkerId = WorkerId(u32::MAX - 1);
@@ -65,6 +66,27 @@ impl Ledger {
         dropped
     }
 
+    /// Gives up the replicas of repeatable outputs. Returns what the workers are to delete.
+    pub fn drop_spare_copies(&mut self) -> Dismissed {
+        self.retire_copies(|_| false);
+        let mut dropped = Dismissed::new();
+        for entry in self.exchanges.values_mut().filter(|it| !it.unrepeatable) {
+            entry.has_replicas = false;
+            // After a move the replica is the first copy, which readers may still be at.
+            let is_copy = |it: &Replica, output: &OutputEntry| {
+                let slice = &self.stages[&output.stage].slices[output.slice];
+                slice.state == SliceState::Committed { attempt: output.attempt }
+                    && it.attempt != output.attempt
+            };
+            for output in &mut entry.outputs {
+                if output.replica.as_ref().is_some_and(|it| is_copy(it, output)) {
+                    dropped.extend(output.replica.take().map(|it| (it.attempt, it.holder)));
+                }
+            }
+        }
+        dropped
+    }
+
     fn is_result(&self, exchange: ExchangeId) -> bool {
         let writer = self.exchanges[&exchange].outputs.first().map(|it| &self.stages[&it.stage]);
         writer.is_some_and(|it| it.is_result() && it.stage.fragment.sink.exchange == exchange)
@@ -79,11 +101,10 @@ impl Ledger {
         outputs.any(|output| output.rows.0 > 0 && is_there(output))
     }
 
-    /// The bytes and the number of outputs of a repeatable exchange, once no stage is writing it.
-    pub fn sealed_size(&self, exchange: ExchangeId) -> Option<(Bytes, usize)> {
+    /// The bytes and the number of the outputs that a repeatable exchange has so far.
+    pub fn size_so_far(&self, exchange: ExchangeId) -> Option<(Bytes, usize)> {
         let entry = self.exchanges.get(&exchange).filter(|entry| !entry.unrepeatable)?;
-        let is_sealed = self.open_stages().all(|it| it.stage.fragment.sink.exchange != exchange);
-        is_sealed.then_some((entry.bytes, entry.outputs.len()))
+        Some((entry.bytes, entry.outputs.len()))
     }
 
     /// The slot time that each exchange would cost if one of so many `workers` were lost. That worker's

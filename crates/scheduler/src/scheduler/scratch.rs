@@ -3,7 +3,7 @@
 //! Tasks avoid the disks that fill first, and once a disk is half full, consumed exchanges are deleted.
 //! If a worker refuses a query more room all the same, the first of these remedies that applies is taken:
 //!
-//! 1. Give up the relays of the queries there, and wait for the room that is being freed.
+//! 1. Give up the relays and spare replicas of the queries there, and wait for the room that is being freed.
 //! 2. Suspend the newest of its user's large queries there, until the other large ones have ended.
 //! 3. Try the task on a worker that has far more room.
 //! 4. If its outputs were placed while other queries crowded the disks, drop them and place them afresh.
@@ -22,8 +22,10 @@ use crate::event::Action;
 use crate::execution::QueryExecution;
 use crate::workers::FILLING_UP;
 
-/// A query is large if it has this share of a worker's scratch space.
+/// A query is large if it has this share of a worker's scratch space, or half of the mean share.
 const LARGE: f64 = 0.02;
+/// One that has less than this share has yet to show that it would not fit alone.
+const MOST_OF_A_DISK: f64 = 0.25;
 /// Deleted files have left the heartbeats by this time.
 const TIME_TO_FREE: Duration = Duration::from_secs(2);
 const TIME_BETWEEN_DROPS: Duration = Duration::from_millis(250);
@@ -79,6 +81,7 @@ impl Scheduler {
         let filling = self.workers.iter().filter(|(_, it)| it.scratch.fill() > FILLING_UP);
         let queries = filling.flat_map(|(_, it)| it.scratch.used.keys().copied()).collect();
         self.drop_consumed_exchanges(&queries, actions);
+        self.give_turns_for_room(actions);
 
         self.scratch.waiting_since.retain(|query, _| self.running.contains_key(query));
         let crowds = self.workers.iter().filter(|(_, it)| it.scratch.fill() > FILLING_UP);
@@ -113,12 +116,12 @@ impl Scheduler {
         let Some(scratch) = self.workers.get(worker).map(|it| &it.scratch) else {
             return BTreeSet::new();
         };
-        let large =
-            scratch.used.iter().filter(|(_, used)| used.0 as f64 >= LARGE * scratch.size.0 as f64);
+        let least = LARGE.min(scratch.fill() / (2 * scratch.used.len()) as f64);
+        let large = scratch.used.iter().filter(|it| it.1.0 as f64 >= least * scratch.size.0 as f64);
         large.map(|(&query, _)| query).filter(|&query| self.is_getting_on(query)).collect()
     }
 
-    fn is_getting_on(&self, query: QueryId) -> bool {
+    pub(super) fn is_getting_on(&self, query: QueryId) -> bool {
         !self.scratch.suspensions.contains_key(&query) && !self.awaits_client(query)
     }
 
@@ -128,7 +131,7 @@ impl Scheduler {
             && self.running.get(&query).is_some_and(|it| it.wait(self.now) == Some(Wait::Client))
     }
 
-    fn awaits_admission(&self, query: QueryId) -> bool {
+    pub(super) fn awaits_admission(&self, query: QueryId) -> bool {
         self.running.get(&query).is_some_and(|it| it.is_queued() && !it.has_admission_budget_left())
     }
 
@@ -178,6 +181,13 @@ impl Scheduler {
         let queries = queries.copied().chain([query]).collect();
         let had_relays = self.give_up_relays(&queries, actions).contains(&query);
         self.drop_consumed_exchanges(&queries, actions);
+        for &query in &queries {
+            let mut any = false;
+            self.with_query(query, actions, |it, cx| any = it.drop_spare_copies(cx));
+            if any {
+                self.scratch.freeing_until = self.now + TIME_TO_FREE;
+            }
+        }
         large.extend(self.is_getting_on(query).then_some(query));
 
         let goes_on = had_relays
@@ -204,7 +214,8 @@ impl Scheduler {
         let newest = own.copied().min_by_key(|it| (self.running[it].age(self.now), !it.0));
         let newest = newest.unwrap_or(query);
         let remedies = self.scratch.remedies.entry(newest).or_default();
-        *remedies += 1;
+        let share = self.workers.get(worker).map(|it| it.scratch.share_of(|it| it == newest));
+        *remedies += u32::from(large.len() == 1 || share >= Some(MOST_OF_A_DISK));
         if *remedies > MOST_REMEDIES && newest == query {
             return false;
         }

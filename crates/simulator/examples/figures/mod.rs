@@ -19,7 +19,7 @@ pub fn note(figures: &mut Figures, name: impl ToString, figure: f64) {
 pub fn print(
     seeds: u64,
     cluster_for: impl Fn(u64) -> Cluster + Sync,
-    play: fn(&mut Cluster, &mut Figures),
+    play: impl Fn(&mut Cluster, &mut Figures) + Sync,
 ) {
     let played = (0..seeds).into_par_iter().map(|seed| {
         let mut cluster = cluster_for(seed);

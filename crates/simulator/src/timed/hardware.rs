@@ -9,6 +9,8 @@ pub struct Hardware {
     pub step: Duration,
     /// What all work on rows costs, over the prices of the `pricing` module.
     pub row_cost: f64,
+    /// What a task's own work costs over that, and not its traffic. It stands for costly expressions.
+    pub work_cost: f64,
     /// What it costs a holder to send a stored row, over what it costs to scan it.
     pub sending_over_scanning: f64,
     /// What a call costs each of its ends.
@@ -28,6 +30,7 @@ impl Hardware {
         slots: 1,
         step: Duration::from_millis(1),
         row_cost: 1.0,
+        work_cost: 1.0,
         sending_over_scanning: 0.625,
         call: 0.2e6,
         connection: 0.0,

@@ -26,6 +26,7 @@ const ONE_SICK_IN: u32 = 60;
 /// About once in so many milliseconds, a machine runs at a fifth of its speed for a spell.
 const MILLIS_BETWEEN_SPELLS: u32 = 200_000;
 const SPELL: Duration = Duration::from_secs(3);
+const TIME_BETWEEN_USAGES: Duration = Duration::from_millis(200);
 const PAGE_ROWS: f64 = 16_384.0;
 
 /// What a machine has done since it started.
@@ -87,6 +88,8 @@ struct Attempt {
     done: f64,
     /// The time that it has had the core for.
     cpu: Duration,
+    /// The slot time that heartbeats have told of.
+    reported: Duration,
     fetch: Fetch,
     waits_since: Duration,
     finished: Finished,
@@ -350,26 +353,31 @@ impl Machine {
         let since_beat = (now.as_millis() + u128::from(self.id)) % self.beat.as_millis();
         if since_beat < self.hardware.step.as_millis() {
             self.peers.forget_old(now);
-            send(Report::Heartbeat(Self::heartbeat(&self.attempts, &mut self.traffic, now)));
+            send(Report::Heartbeat(Self::heartbeat(&mut self.attempts, &mut self.traffic, now)));
         }
     }
 
     fn heartbeat(
-        attempts: &[Attempt],
+        attempts: &mut [Attempt],
         traffic: &mut BTreeMap<QueryId, TrafficUsage>,
         now: Duration,
     ) -> Heartbeat {
+        let due = attempts
+            .iter_mut()
+            .filter(|it| it.finished.counts.busy >= it.reported + TIME_BETWEEN_USAGES);
+        let mut usage: Vec<_> = due.map(|it| (it.id.0, it.slot_time())).collect();
         let stalled = attempts.iter().filter(|it| it.done >= it.fetched()).filter_map(|it| {
             let ((query, attempt), (holder, stall)) = (it.id, it.fetch.stall(now)?);
             Some(StalledReader { query, attempt: Some(attempt), holder: holder.to_string(), stall })
         });
-        let usage = std::mem::take(traffic)
+        let traffic = std::mem::take(traffic)
             .into_iter()
             .map(|(query, traffic)| (query, Usage { traffic, ..Usage::default() }));
+        usage.extend(traffic);
         Heartbeat {
             running: attempts.iter().map(|it| (it.id.0, it.id.1, it.counts())).collect(),
             stalled_readers: stalled.collect(),
-            usage: usage.collect(),
+            usage,
             ..Heartbeat::default()
         }
     }
@@ -396,11 +404,19 @@ impl Attempt {
         self.done >= self.work && self.fetch.answered() == self.fetch.calls()
     }
 
+    /// What it has had since it last said so.
+    fn slot_time(&mut self) -> Usage {
+        let so_far = self.finished.counts.busy;
+        let busy = so_far - std::mem::replace(&mut self.reported, so_far);
+        let used = AttemptUsage { busy, ..AttemptUsage::default() };
+        Usage { attempts: vec![(self.id.1, self.stage, used)], ..Usage::default() }
+    }
+
     /// All of its time is put down to its first step.
     fn usage(&self, traffic: TrafficUsage) -> Usage {
         let steps = vec![StepUsage { time: self.cpu, cpu: self.cpu, ..StepUsage::default() }];
         let scanned = Bytes((self.scanned.0 as f64 * (self.done / self.work).min(1.0)) as u64);
-        let busy = self.finished.counts.busy;
+        let busy = self.finished.counts.busy - self.reported;
         let used = AttemptUsage { steps, busy, scanned, ..AttemptUsage::default() };
         Usage { attempts: vec![(self.id.1, self.stage, used)], traffic, ..Usage::default() }
     }

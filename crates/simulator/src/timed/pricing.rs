@@ -69,11 +69,11 @@ pub fn price(
     };
     let finished = pricing.price(task);
     let Pricing { work, stored_rows, remote_rows, requests, .. } = pricing;
-    let Hardware { call, row_cost, .. } = hardware;
+    let Hardware { call, row_cost, work_cost, .. } = hardware;
     let priced = |it: Request| Request { work: call + it.work * row_cost, ..it };
     let requests: Vec<_> = requests.into_values().map(priced).collect();
     let receiving = requests.iter().map(|it| call + it.rows_sent * MOVE * row_cost).sum();
-    let computing = TASK + work * row_cost;
+    let computing = TASK + work * row_cost * work_cost;
     Price { computing, receiving, requests, finished, stored_rows, remote_rows }
 }
 

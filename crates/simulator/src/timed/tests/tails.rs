@@ -34,8 +34,8 @@ fn the_files_of_a_lost_worker_are_shared_out_round_the_ring() {
 
 #[test]
 fn costly_rows_of_a_few_holders_are_spread_over_strangers() {
-    let hardware = Hardware { row_cost: 5.0, sending_over_scanning: 0.01, ..STEADY };
+    let hardware = Hardware { work_cost: 30.0, ..STEADY };
     let tail = Cluster::of(Setup { workers: 32, ..SETUP }, hardware).tail_of(Kind::Month);
-    // A third of the workers hold the month. Receiving a row costs a stranger most of what joining it does.
+    // A third of the workers hold the month.
     assert!(tail.over_ideal < 2.0 && tail.remote > 0.3, "{tail:?}");
 }

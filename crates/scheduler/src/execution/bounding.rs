@@ -1,0 +1,147 @@
+//! Bounds the time of attempts, and so what a fault can cost.
+//!
+//! A lost holder ends every attempt that is reading from it. So a slice that would take longer than the
+//! cluster's faults allow is divided before it starts, going by the slot time that others of its stage
+//! have had. Where faults are frequent, a running attempt that turns out far too long is given up for that.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pivotwell_protocol::profile::DiscardReason;
+use pivotwell_protocol::{AttemptId, StageId};
+
+use super::QueryExecution;
+use crate::context::Context;
+use crate::journal::Entry;
+use crate::ledger::{SliceState, StageEntry, blocks_of};
+
+/// In seconds. A slice is meant to take this share of the time between two faults that would end it.
+const SHARE_OF_CALM: f64 = 0.05;
+const SHORTEST_AIM: f64 = 0.25;
+const LONGEST_AIM: f64 = 4.0;
+const LONGEST_AIM_OF_A_SCAN: f64 = 15.0;
+/// Each part visits all the outputs that its slice would have, which should take a small share of its time.
+const AIM_FOR_AN_OUTPUT: f64 = 20e-6;
+/// It is divided if it is expected to take so many times as long.
+const TOLERANCE: f64 = 2.0;
+/// A slice that is only known to take longer than some time is taken to need so many times that.
+const UNFINISHED: f64 = 4.0;
+const MOST_WAYS: f64 = 64.0;
+/// Under `pivot_chaos`, one first attempt in so many is preceded by a division.
+const ONE_AT_RANDOM_IN: usize = 5;
+
+/// The slot time that the running attempts have reported.
+#[derive(Debug, Default)]
+pub struct Underway {
+    each: BTreeMap<AttemptId, Duration>,
+    all: Duration,
+}
+
+impl Underway {
+    pub fn all(&self) -> Duration {
+        self.all
+    }
+
+    pub fn end(&mut self, attempt: AttemptId) {
+        self.all -= self.each.remove(&attempt).unwrap_or_default();
+    }
+}
+
+impl StageEntry {
+    /// The seconds that `slice` should take.
+    fn aim(&self, cx: &Context<'_>, slice: usize) -> f64 {
+        let calm = SHARE_OF_CALM / cx.workers.faults_a_second(cx.now);
+        if self.stage.scan.is_some() {
+            // It is lost only with its own worker, and each further slice is one more output to gather.
+            return (calm * cx.workers.count() as f64).clamp(SHORTEST_AIM, LONGEST_AIM_OF_A_SCAN);
+        }
+        let blocks = blocks_of(&self.stage.fragment, &self.stage.slices[slice].slice);
+        let outputs: usize =
+            blocks.filter(|(_, is_shared)| !is_shared).map(|it| it.0.outputs.len()).sum();
+        calm.clamp(SHORTEST_AIM, LONGEST_AIM).max(AIM_FOR_AN_OUTPUT * outputs as f64)
+    }
+
+    /// The seconds that `slice` would take, as far as has been measured.
+    fn measured(&self, slice: usize) -> f64 {
+        let own = &self.slices[slice];
+        let usual = self.usual(slice, self.timing.busy.as_secs_f64());
+        let usual = usual.unwrap_or(UNFINISHED * self.timing.longest_unfinished * own.weight);
+        usual.max(
+            own.unfinished.as_secs_f64() * if self.timing.commits == 0 { UNFINISHED } else { 1.0 },
+        )
+    }
+
+    fn is_divisible(&self, slice: usize) -> bool {
+        self.is_planned() && self.refused.is_empty() && self.slices[slice].places.is_none()
+    }
+}
+
+impl QueryExecution {
+    /// A running attempt has had a slot for so much `more` time.
+    pub(super) fn note_slot_time(&mut self, id: AttemptId, more: Duration) {
+        if let Some(&attempt) = self.ledger.attempts().get(&id) {
+            let had = self.underway.each.entry(id).or_default();
+            *had += more;
+            self.underway.all += more;
+            self.ledger.note_unfinished(&attempt, *had);
+        }
+    }
+
+    /// Divides a waiting slice if it would take too long. Says whether it did.
+    pub(super) fn divide_if_long(
+        &mut self,
+        cx: &mut Context<'_>,
+        stage: StageId,
+        slice: usize,
+    ) -> bool {
+        let entry = self.ledger.stage(stage);
+        if !entry.is_divisible(slice) || entry.slices[slice].state != SliceState::Waiting {
+            return false;
+        }
+        let (measured, aim) = (entry.measured(slice), entry.aim(cx, slice));
+        let is_drawn = self.planner.divides_at_random()
+            && !entry.slices[slice].is_part
+            && (slice + stage.index() + entry.slices.len()).is_multiple_of(ONE_AT_RANDOM_IN);
+        let ways = match measured > TOLERANCE * aim {
+            true => (measured / aim).min(MOST_WAYS) as usize,
+            false if is_drawn => 2 + slice % 2,
+            false => return false,
+        };
+        let divides = self.planner.may_divide(stage, slice, ways);
+        if divides {
+            self.enter(cx, &Entry::Divided { stage, slice, ways });
+        }
+        divides
+    }
+
+    /// To be called at each tick. Gives up the attempts that a fault would probably end anyway, so that
+    /// their slices are divided.
+    pub fn bound_attempts(&mut self, cx: &mut Context<'_>) {
+        if SHARE_OF_CALM / cx.workers.faults_a_second(cx.now) >= LONGEST_AIM {
+            return;
+        }
+        let overlong = self.underway.each.iter().filter(|&(id, had)| {
+            let Some(attempt) = self.ledger.attempts().get(id) else { return false };
+            let (entry, had) = (self.ledger.stage(attempt.stage), had.as_secs_f64());
+            if had <= TOLERANCE * SHORTEST_AIM {
+                return false;
+            }
+            let aim = entry.aim(cx, attempt.slice);
+            // Once others have committed, it is known whether this one is nearly done.
+            let is_far_from_done = || {
+                entry.timing.commits == 0 && !entry.slices[attempt.slice].is_part
+                    || entry.measured(attempt.slice) > UNFINISHED * had
+            };
+            aim < LONGEST_AIM
+                && had > TOLERANCE * aim
+                && entry.is_divisible(attempt.slice)
+                && is_far_from_done()
+                && self.planner.may_divide(attempt.stage, attempt.slice, 2)
+        });
+        for id in overlong.map(|(&id, _)| id).collect::<Vec<_>>() {
+            if let Some(attempt) = self.ledger.withdraw(id) {
+                self.dismiss(cx, vec![(id, attempt.worker)], DiscardReason::Pivot);
+            }
+        }
+    }
+}
