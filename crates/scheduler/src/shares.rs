@@ -40,6 +40,10 @@ const LONG_QUERY: Duration = Duration::from_secs(1);
 const LAST_STRETCH: Duration = Duration::from_millis(10);
 /// ... and for a user who has this many other queries in the division.
 const MANY_QUERIES: f64 = 8.0;
+/// A long query that has done this share of its work ranks so many times sooner. Its estimate has by then
+/// been corrected, mostly upward, so equal queries that have yet to begin would each seem shorter.
+const WELL_BEGUN: f64 = 0.1;
+const MOMENTUM: f64 = 4.0;
 /// The most slot time that a lookup needs.
 const LOOKUP: Duration = Duration::from_millis(25);
 
@@ -237,7 +241,10 @@ impl Shares {
         let behind = behind.max(lateness).min(1.0).powi(2);
         let setback =
             HEAD_START.powf(1.0 - account.need.shortness(slots).max(behind) * user.modesty());
-        let seconds = owed.max(least) * rest.sqrt() * setback / f64::from(slots.max(1));
+        let begun = ((1.0 - rest) / WELL_BEGUN).min(1.0) * (1.0 - account.need.shortness(slots));
+        let seconds = owed.max(least) * rest.sqrt() * setback
+            / MOMENTUM.powf(begun)
+            / f64::from(slots.max(1));
         (Duration::from_nanos((seconds * 1e9) as u64), query)
     }
 }

@@ -20,6 +20,8 @@ const SHARE_OF_CALM: f64 = 0.05;
 const SHORTEST_AIM: f64 = 0.25;
 const LONGEST_AIM: f64 = 4.0;
 const LONGEST_AIM_OF_A_SCAN: f64 = 15.0;
+/// Among so few workers, the loss of one holds a scan up as much as it does any other stage.
+const FEW_WORKERS: usize = 3;
 /// Each part visits all the outputs that its slice would have, which should take a small share of its time.
 const AIM_FOR_AN_OUTPUT: f64 = 20e-6;
 /// It is divided if it is expected to take so many times as long.
@@ -53,7 +55,8 @@ impl StageEntry {
         let calm = SHARE_OF_CALM / cx.workers.faults_a_second(cx.now);
         if self.stage.scan.is_some() {
             // It is lost only with its own worker, and each further slice is one more output to gather.
-            return (calm * cx.workers.count() as f64).clamp(SHORTEST_AIM, LONGEST_AIM_OF_A_SCAN);
+            let workers = cx.workers.count().div_ceil(FEW_WORKERS) as f64;
+            return (calm * workers).clamp(SHORTEST_AIM, LONGEST_AIM_OF_A_SCAN);
         }
         let blocks = blocks_of(&self.stage.fragment, &self.stage.slices[slice].slice);
         let outputs: usize =

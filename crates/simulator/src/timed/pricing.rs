@@ -73,7 +73,9 @@ pub fn price(
     let priced = |it: Request| Request { work: call + it.work * row_cost, ..it };
     let requests: Vec<_> = requests.into_values().map(priced).collect();
     let receiving = requests.iter().map(|it| call + it.rows_sent * MOVE * row_cost).sum();
-    let computing = TASK + work * row_cost * work_cost;
+    let only_copies =
+        task.fragment.steps.is_empty() && !matches!(task.fragment.source, Source::Scan(_));
+    let computing = TASK + work * row_cost * if only_copies { 1.0 } else { work_cost };
     Price { computing, receiving, requests, finished, stored_rows, remote_rows }
 }
 
