@@ -43,7 +43,7 @@ const MANY_QUERIES: f64 = 8.0;
 /// A long query that has done this share of its work ranks so many times sooner. Its estimate has by then
 /// been corrected, mostly upward, so equal queries that have yet to begin would each seem shorter.
 const WELL_BEGUN: f64 = 0.1;
-const MOMENTUM: f64 = 4.0;
+const MOMENTUM: f64 = 3.3;
 /// The most slot time that a lookup needs.
 const LOOKUP: Duration = Duration::from_millis(25);
 
@@ -242,9 +242,8 @@ impl Shares {
         let setback =
             HEAD_START.powf(1.0 - account.need.shortness(slots).max(behind) * user.modesty());
         let begun = ((1.0 - rest) / WELL_BEGUN).min(1.0) * (1.0 - account.need.shortness(slots));
-        let seconds = owed.max(least) * rest.sqrt() * setback
-            / MOMENTUM.powf(begun)
-            / f64::from(slots.max(1));
+        let progress = rest.sqrt().min(MOMENTUM.powf(-begun));
+        let seconds = owed.max(least) * progress * setback / f64::from(slots.max(1));
         (Duration::from_nanos((seconds * 1e9) as u64), query)
     }
 }

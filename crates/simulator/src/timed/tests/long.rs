@@ -1,0 +1,37 @@
+//! Long joins among others, and on a cluster that keeps failing.
+
+use super::*;
+
+const THREE: Setup = Setup { workers: 3, rows_a_worker: 4_000_000, seed: 0 };
+const TWO_SLOTS: Hardware = Hardware { slots: 2, ..Hardware::OWN };
+
+#[test]
+fn equal_joins_that_are_sent_at_once_run_one_after_another() {
+    let mut cluster = Cluster::of(THREE, TWO_SLOTS);
+    let in_turn = cluster.alone(Kind::Join).took * 60;
+    let all = cluster.all_at_once(Kind::Join, 60);
+    let [first, median, last] = [0, 30, 59].map(|it| all[it].took.div_duration_f64(in_turn));
+    assert!(first < 0.15 && median < 0.6 && last < 1.15, "{first}, {median}, {last}");
+}
+
+#[test]
+fn a_join_goes_ahead_of_eight_that_are_eight_times_longer() {
+    let mut cluster = Cluster::of(Setup { rows_a_worker: 20_000_000, ..THREE }, TWO_SLOTS);
+    let alone = cluster.alone(Kind::Join).took;
+    let took = cluster.beside_reports(Kind::Join, 8, alone).took;
+    assert!(took < 2 * alone, "{took:?} against {alone:?}");
+}
+
+/// Its rows cost a hundred times what the planner expects, so its slices would outlast the workers.
+#[test]
+fn a_long_join_gains_ground_while_each_worker_is_replaced_again_and_again() {
+    let setup = Setup { workers: 6, rows_a_worker: 20_000_000, seed: 0 };
+    let hardware = Hardware { work_cost: 100.0, step: Duration::from_millis(25), ..Hardware::OWN };
+    let calm = Cluster::of(setup, hardware).alone(Kind::Join).took;
+    let kills = (1..200).map(|n| (Duration::from_secs(20 * n), 0, Fault::Replace));
+    let took = Cluster::of(setup, hardware).alone_with(Kind::Join, kills).took;
+    assert!(
+        calm > Duration::from_secs(300) && took < calm.mul_f64(1.3),
+        "{took:?} against {calm:?}"
+    );
+}
