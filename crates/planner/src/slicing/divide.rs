@@ -43,9 +43,11 @@ impl Planner {
         self.chaos.is_some()
     }
 
-    /// Whether [`Self::divide`] would divide a slice that has not committed. It changes nothing.
-    pub fn may_divide(&self, id: StageId, slice: usize, ways: usize) -> bool {
-        self.estimates.effort.free_of_charge(|| self.parts_of(id, slice, ways).len() > 1)
+    /// Whether [`Self::divide`] would divide a slice that has not committed. It changes nothing. A stage
+    /// that `is_relayed` reads other outputs than the planner's, so only its buckets can be divided.
+    pub fn may_divide(&self, id: StageId, slice: usize, ways: usize, is_relayed: bool) -> bool {
+        let parts = self.estimates.effort.free_of_charge(|| self.parts_of(id, slice, ways));
+        parts.len() > 1 && (!is_relayed || parts[0].buckets != parts[1].buckets)
     }
 
     /// Divides a slice that has not committed, and has no attempt, into at most so many parts.

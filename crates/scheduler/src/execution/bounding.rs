@@ -110,7 +110,7 @@ impl QueryExecution {
             false if is_drawn => 2 + slice % 2,
             false => return false,
         };
-        let divides = self.planner.may_divide(stage, slice, ways);
+        let divides = self.planner.may_divide(stage, slice, ways, self.ledger.is_relayed(entry));
         if divides {
             self.enter(cx, &Entry::Divided { stage, slice, ways });
         }
@@ -139,7 +139,12 @@ impl QueryExecution {
                 && had > TOLERANCE * aim
                 && entry.is_divisible(attempt.slice)
                 && is_far_from_done()
-                && self.planner.may_divide(attempt.stage, attempt.slice, 2)
+                && self.planner.may_divide(
+                    attempt.stage,
+                    attempt.slice,
+                    2,
+                    self.ledger.is_relayed(entry),
+                )
         });
         for id in overlong.map(|(&id, _)| id).collect::<Vec<_>>() {
             if let Some(attempt) = self.ledger.withdraw(id) {

@@ -64,7 +64,10 @@ impl QueryExecution {
             }
             let slots = cx.workers.slots().div_ceil(queries as u32);
             for (exchange, loss) in self.ledger.costs_of_a_loss(workers, slots) {
-                if needed.contains(&exchange) && self.is_worth_copying(cx, exchange, loss) {
+                if needed.contains(&exchange)
+                    && !self.ledger.is_written_by_a_relay(exchange)
+                    && self.is_worth_copying(cx, exchange, loss)
+                {
                     self.ledger.want_replicas(exchange, |_| true);
                 }
             }

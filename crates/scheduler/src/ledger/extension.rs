@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use pivotwell_planner::PlannedSlice;
-use pivotwell_protocol::StageId;
+use pivotwell_protocol::{BucketRange, Piece, Slice, StageId};
 
 use super::{Attempt, Ledger, SliceEntry, SliceState, StageEntry};
 
@@ -32,15 +32,35 @@ impl Ledger {
         let Some(entry) = self.stages.get_mut(&stage) else { return };
         let (whole, first_added) = (entry.slices[slice].weight, entry.slices.len());
         let rows: f64 = parts.iter().map(|part| part.rows + 1.0).sum();
-        for (number, planned) in parts.into_iter().enumerate() {
+        let before = entry.stage.slices[slice].clone();
+        let direct = entry.stage.routing.bypass.as_ref().map(|it| it.slices[slice].clone());
+        for (number, mut planned) in parts.into_iter().enumerate() {
+            let (at, buckets) = (
+                if number == 0 { slice } else { entry.slices.len() },
+                planned.slice.buckets.clone(),
+            );
+            // The planner knows neither the relays that the slice reads, nor the present ids of workers.
+            if buckets != before.slice.buckets {
+                planned.slice = within(&before.slice, &buckets);
+            }
             let weight = whole * (planned.rows + 1.0) / rows;
-            let part = SliceEntry { weight, is_part: true, ..SliceEntry::default() };
-            if number == 0 {
-                entry.locality.set_weight(slice, weight);
-                (entry.slices[slice], entry.stage.slices[slice]) = (part, planned);
-            } else {
-                entry.slices.push(part);
-                entry.stage.slices.push(planned);
+            put(
+                &mut entry.slices,
+                at,
+                SliceEntry { weight, is_part: true, ..SliceEntry::default() },
+            );
+            put(&mut entry.stage.slices, at, PlannedSlice { near: before.near, ..planned });
+            entry.locality.set_weight(at, weight);
+            if let Some((bypass, direct)) = entry.stage.routing.bypass.as_mut().zip(direct.as_ref())
+            {
+                put(&mut bypass.slices, at, within(direct, &buckets));
+            }
+            if let Some((homes, index)) =
+                entry.stage.routing.homes.as_mut().zip(entry.homes.as_mut())
+                && at != slice
+            {
+                index.add_reader(at, &homes.inputs[slice]);
+                homes.inputs.push(homes.inputs[slice].clone());
             }
         }
         let added = first_added..entry.slices.len();
@@ -62,5 +82,22 @@ impl Ledger {
         for slice in added {
             self.set(stage, slice, SliceState::Waiting);
         }
+    }
+}
+
+/// The part of `slice` that lies in `buckets`.
+fn within(slice: &Slice, buckets: &BucketRange) -> Slice {
+    let pieces = slice.pieces.iter().filter_map(|piece| match piece {
+        Piece::Blocks(blocks) => blocks.within(buckets).map(Piece::Blocks),
+        Piece::Rows(_) => None,
+    });
+    Slice { pieces: pieces.collect(), buckets: buckets.clone() }
+}
+
+/// Replaces the item `at` this position, or adds it just beyond the end.
+fn put<T>(items: &mut Vec<T>, at: usize, item: T) {
+    match items.get_mut(at) {
+        Some(old) => *old = item,
+        None => items.push(item),
     }
 }

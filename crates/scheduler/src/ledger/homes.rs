@@ -68,6 +68,13 @@ impl HomeIndex {
         }
     }
 
+    /// `slice` is new, and has these `inputs`.
+    pub fn add_reader(&mut self, slice: usize, inputs: &[Blocks]) {
+        for blocks in inputs {
+            self.readers.entry((blocks.exchange, blocks.outputs.start)).or_default().push(slice);
+        }
+    }
+
     pub fn waiting_at(&self, home: WorkerId) -> Option<&BTreeSet<usize>> {
         self.waiting.get(&home)
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pivotwell_protocol::{Bytes, ExchangeId, StageId, WorkerId};
 
-use super::{Dismissed, ExchangeEntry, Ledger, OutputEntry, SliceState, StageEntry};
 use super::replicas::Replica;
+use super::{Dismissed, ExchangeEntry, Ledger, OutputEntry, SliceState, StageEntry};
 
 /// The holder of an output that was deleted to make room.
 pub const DROPPED: WorkerId = WorkerId(u32::MAX - 1);

@@ -90,6 +90,15 @@ impl Ledger {
         self.stages[&writer].stage.is_relay.then_some(writer)
     }
 
+    /// Whether the stage reads any of its source or its build sides through a relay.
+    pub fn is_relayed(&self, entry: &StageEntry) -> bool {
+        entry.reads.iter().any(|&exchange| self.is_written_by_a_relay(exchange))
+    }
+
+    pub fn is_written_by_a_relay(&self, exchange: ExchangeId) -> bool {
+        self.relay_of(exchange).is_some()
+    }
+
     /// Whether all that `slice` reads [in parts](StageEntry::reads_in_parts) can be read now.
     pub fn has_relayed_inputs(&self, entry: &StageEntry, slice: usize) -> bool {
         entry.relayed_inputs(slice).iter().all(|Blocks { exchange, outputs, .. }| {
