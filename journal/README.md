@@ -95,6 +95,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What did the first runs on separate machines show?](first-runs-on-separate-machines.md) | 48% efficiency on 240, and no join finished on 1,000. |
 | [And the second on 240?](second-run-on-240-machines.md) | Joins in place are three times as fast, and leave workers idle. |
 | [Why did scans of striped tables leave workers idle?](striped-scans.md) | The scheduler cut and offered the wrong slices. |
+| [Where does a late holder's work go?](work-stays-with-its-holders.md) | To the holders of its second copies, along chains. Not to readers. |
+| [How does a long query gain ground?](long-queries.md) | By short slices, copies made while it writes, and going first once it is well begun. |
 | [What do joins in place read from peers?](reads-from-peers.md) | A hot key's pages, again and again. Now once for each worker. |
 | [Which plans hold on a thousand workers?](plans-on-a-thousand-workers.md) | Those that price the network, and keep the order of rows. By a model. |
 | [Can the test at scale run unattended?](rehearsing-the-scale-benchmark.md) | Yes, but for its faults. |
