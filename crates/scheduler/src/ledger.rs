@@ -102,8 +102,8 @@ pub struct SliceEntry {
     pub shuffled: Bytes,
     /// The most slot time that an attempt at it has reported before its end.
     pub unfinished: Duration,
-    /// It came of a division.
-    pub is_part: bool,
+    /// Of how many divisions it has come.
+    pub depth: usize,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -475,7 +475,8 @@ impl Ledger {
         let other_attempts = self.set(stage, slice, SliceState::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
         entry.committed_on.insert(worker);
-        let Timing { commits, weight, took, busy, shuffled, .. } = &mut entry.timing;
+        let Timing { commits, weight, took, busy, shuffled, divisions } = &mut entry.timing;
+        divisions.note_commit(entry.slices[slice].depth, counts.busy, entry.slices[slice].weight);
         *commits += 1;
         *weight += entry.slices[slice].weight;
         *took += now.saturating_sub(started_at);

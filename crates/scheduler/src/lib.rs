@@ -8,6 +8,7 @@ mod admission;
 mod claims;
 mod context;
 mod deployment;
+mod divisions;
 mod due;
 mod event;
 mod exclusions;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use pivotwell_protocol::{Bytes, WorkerId};
 
 use crate::context::Context;
+use crate::divisions::Divisions;
 use crate::ledger::{Attempt, SliceState, StageEntry};
 use crate::workers::Worker;
 
@@ -39,8 +40,7 @@ pub struct Timing {
     /// The time that they had a core for.
     pub busy: Duration,
     pub shuffled: Bytes,
-    /// The most seconds, for a weight of one, that any attempt has reported before its end.
-    pub longest_unfinished: f64,
+    pub divisions: Divisions,
 }
 
 /// The logarithm of how many times longer than the others a worker has lately needed.

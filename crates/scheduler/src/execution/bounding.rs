@@ -28,7 +28,6 @@ const AIM_FOR_AN_OUTPUT: f64 = 20e-6;
 const TOLERANCE: f64 = 2.0;
 /// A slice that is only known to take longer than some time is taken to need so many times that.
 const UNFINISHED: f64 = 4.0;
-const MOST_WAYS: f64 = 64.0;
 /// Under `pivot_chaos`, one first attempt in so many is preceded by a division.
 const ONE_AT_RANDOM_IN: usize = 5;
 
@@ -66,12 +65,15 @@ impl StageEntry {
 
     /// The seconds that `slice` would take, as far as has been measured.
     fn measured(&self, slice: usize) -> f64 {
-        let own = &self.slices[slice];
-        let usual = self.usual(slice, self.timing.busy.as_secs_f64());
-        let usual = usual.unwrap_or(UNFINISHED * self.timing.longest_unfinished * own.weight);
-        usual.max(
-            own.unfinished.as_secs_f64() * if self.timing.commits == 0 { UNFINISHED } else { 1.0 },
-        )
+        let (own, divisions) = (&self.slices[slice], &self.timing.divisions);
+        match divisions.pace() {
+            Some(pace) => (pace * own.weight).max(own.unfinished.as_secs_f64()),
+            None => UNFINISHED * divisions.longest_unfinished * own.weight,
+        }
+    }
+
+    fn most_ways(&self, slice: usize) -> usize {
+        self.timing.divisions.most_ways(self.slices[slice].depth)
     }
 
     fn is_divisible(&self, slice: usize) -> bool {
@@ -103,10 +105,10 @@ impl QueryExecution {
         }
         let (measured, aim) = (entry.measured(slice), entry.aim(cx, slice));
         let is_drawn = self.planner.divides_at_random()
-            && !entry.slices[slice].is_part
+            && entry.slices[slice].depth == 0
             && (slice + stage.index() + entry.slices.len()).is_multiple_of(ONE_AT_RANDOM_IN);
         let ways = match measured > TOLERANCE * aim {
-            true => (measured / aim).min(MOST_WAYS) as usize,
+            true => ((measured / aim) as usize).min(entry.most_ways(slice)),
             false if is_drawn => 2 + slice % 2,
             false => return false,
         };
@@ -132,12 +134,13 @@ impl QueryExecution {
             let aim = entry.aim(cx, attempt.slice);
             // Once others have committed, it is known whether this one is nearly done.
             let is_far_from_done = || {
-                entry.timing.commits == 0 && !entry.slices[attempt.slice].is_part
+                entry.timing.commits == 0 && entry.slices[attempt.slice].depth == 0
                     || entry.measured(attempt.slice) > UNFINISHED * had
             };
             aim < LONGEST_AIM
                 && had > TOLERANCE * aim
                 && entry.is_divisible(attempt.slice)
+                && entry.most_ways(attempt.slice) > 1
                 && is_far_from_done()
                 && self.planner.may_divide(
                     attempt.stage,

@@ -34,8 +34,8 @@ impl QueryExecution {
             locality.note_commit(won, rows as f64, cx.now);
         }
         let entry = self.ledger.stage(won.stage);
-        let SliceEntry { weight, is_part, .. } = entry.slices[won.slice];
-        let growth = if is_part { weight } else { weight.max(1.0) };
+        let SliceEntry { weight, depth, .. } = entry.slices[won.slice];
+        let growth = if depth > 0 { weight } else { weight.max(1.0) };
         cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy.div_f64(growth));
         self.later_stages.note_commit(entry.stage.usual.mul_f64(growth), counts.busy);
         if entry.timing.commits >= FEWEST_TELLING

@@ -23,7 +23,8 @@ impl Ledger {
         };
         let slice = &mut slices[attempt.slice];
         slice.unfinished = slice.unfinished.max(had);
-        timing.longest_unfinished = timing.longest_unfinished.max(had.as_secs_f64() / slice.weight);
+        let longest = &mut timing.divisions.longest_unfinished;
+        *longest = longest.max(had.as_secs_f64() / slice.weight);
     }
 
     /// A waiting `slice` that has never committed becomes the first of `parts`, and the others are added.
@@ -32,6 +33,7 @@ impl Ledger {
         let Some(entry) = self.stages.get_mut(&stage) else { return };
         let (whole, first_added) = (entry.slices[slice].weight, entry.slices.len());
         let rows: f64 = parts.iter().map(|part| part.rows + 1.0).sum();
+        let depth = entry.slices[slice].depth + 1;
         let before = entry.stage.slices[slice].clone();
         let direct = entry.stage.routing.bypass.as_ref().map(|it| it.slices[slice].clone());
         for (number, mut planned) in parts.into_iter().enumerate() {
@@ -44,11 +46,7 @@ impl Ledger {
                 planned.slice = within(&before.slice, &buckets);
             }
             let weight = whole * (planned.rows + 1.0) / rows;
-            put(
-                &mut entry.slices,
-                at,
-                SliceEntry { weight, is_part: true, ..SliceEntry::default() },
-            );
+            put(&mut entry.slices, at, SliceEntry { weight, depth, ..SliceEntry::default() });
             put(&mut entry.stage.slices, at, PlannedSlice { near: before.near, ..planned });
             entry.locality.set_weight(at, weight);
             if let Some((bypass, direct)) = entry.stage.routing.bypass.as_mut().zip(direct.as_ref())
