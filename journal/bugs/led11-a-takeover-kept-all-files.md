@@ -17,3 +17,4 @@ This also covers the time in which the query has no owner, which a pin by the ne
 
 **Under load** the first reproduction still failed at times, as files were held for 7 s. No bound on that time is small enough for every disk.
 So a write that is alone in its transaction, and finds the disks full while a coordinator is silent or just after, now waits for those files and runs once more.
+A coordinator that has only just died is not yet silent, so the write first waits for each other one's next report.

@@ -123,6 +123,19 @@ def test_led11_a_query_that_was_taken_over_keeps_only_its_own_files(tmp_path):
         wait_until(lambda: not files(), "the query's files to go")
 
 
+def test_led11_a_write_waits_for_the_files_that_a_dead_coordinator_holds(tmp_path):
+    fill = """CREATE OR REPLACE TABLE t AS
+        SELECT md5(n::text) AS a, md5((-n)::text) AS b FROM generate_series(1, 200000) g(n)"""
+    sizes = {"workers": 2, "slots": 1, "memory": "512MiB", "disk": "64MiB"}
+    with Cluster(tmp_path, coordinators=2, **sizes) as cluster:
+        first, second = cluster.coordinators
+        with cluster.connect(second) as db:
+            db.execute(fill)
+            first.kill()
+            for _ in range(6):
+                db.execute(fill)
+
+
 @known_issue("one key's rows must fit one disk", fails_with="DiskFull 53100")
 @pytest.mark.long
 def test_n21_one_key_has_the_room_that_many_keys_have(tmp_path):

@@ -32,6 +32,8 @@ def test_its_query_has_the_rights_of_its_owner(ann, ben, boss):
     ann(f"REVOKE SELECT ON t FROM {ben}")
     assert boss.refusal(f"REFRESH MATERIALIZED VIEW {ben}.own") == "42501"
     assert ben.refusal(f"CREATE MATERIALIZED VIEW other AS SELECT * FROM {ann}.t") == "42501"
+    ann("ALTER TABLE t DROP k")
+    assert f'view "{ann}.m" was made' in str(ann.error("REFRESH MATERIALIZED VIEW m"))
     ann("DROP TABLE t CASCADE")
     assert ann(RELATIONS) == [] and len(ben("SELECT * FROM own")) == 4
     assert "__query" not in str(ben.error("REFRESH MATERIALIZED VIEW own"))

@@ -147,8 +147,11 @@ impl Storage {
     /// until those files should be gone, and returns true.
     pub async fn await_held_files(&self) -> bool {
         let is_held = || self.0.last_silence.lock().is_some_and(|it| it.elapsed() < FOR_DELETING);
-        let (was_held, began) = (is_held(), Instant::now());
-        while is_held() && began.elapsed() < SILENT_COORDINATOR + FOR_DELETING {
+        let (mut was_held, began) = (false, Instant::now());
+        // One that has only just stopped is not yet known to be silent.
+        let is_unheard = || self.0.signs_of_life.lock().values().any(|since| *since < began);
+        while (is_held() || is_unheard()) && began.elapsed() < SILENT_COORDINATOR + FOR_DELETING {
+            was_held |= is_held();
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         was_held

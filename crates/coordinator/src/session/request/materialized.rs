@@ -52,8 +52,11 @@ impl Request {
             query_in(parse_one(&sql)?).ok_or_else(|| Error::internal("a view is no query"))?;
         let definition = old.definition.clone();
         let insertion = Insertion::into_new(definition.clone(), layout.clone());
+        let renamed = |text: String| text.replace(&view.name, &entry.name);
         let rows = self.assigned(&insertion, query).await.map_err(|error| Error {
-            message: error.message.replace(&view.name, &entry.name),
+            message: renamed(error.message),
+            detail: error.detail.map(renamed),
+            hint: error.hint.map(|it| it.replace("OR REPLACE VIEW", "MATERIALIZED VIEW")),
             ..error
         });
         let added_columns = Vec::from_iter(0..definition.schema.fields().len());
