@@ -5,14 +5,12 @@
 
 mod few_keys;
 mod folded;
-mod parts;
 
-use std::borrow::Cow;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
@@ -27,9 +25,8 @@ use pivotwell_protocol::{Bytes, Rows, Span};
 
 pub use self::few_keys::FewKeys;
 use self::folded::FoldedBitmap;
-use self::parts::{Words, in_parts};
+use crate::join::Picker;
 use crate::join::packing::{self, Packing};
-use crate::join::{Crew, Picker};
 use pivotwell_runtime::bits::set_offsets;
 use pivotwell_runtime::hash::hash_rows;
 use pivotwell_runtime::zones;
@@ -72,22 +69,13 @@ impl KeyFilter {
     }
 
     /// `keys` has one column, and `rows` rows.
-    pub async fn build(keys: SendableRecordBatchStream, rows: Rows) -> Result<Self> {
-        Self::build_with(keys, rows, None).await
-    }
-
-    /// The same, in [parts](parts) of which the `crew` may take some.
-    pub async fn build_with(
-        mut keys: SendableRecordBatchStream,
-        rows: Rows,
-        crew: Option<&Crew>,
-    ) -> Result<Self> {
+    pub async fn build(mut keys: SendableRecordBatchStream, rows: Rows) -> Result<Self> {
         let key_type = match keys.schema().fields().as_ref() {
             [field] => field.data_type().clone(),
             fields => return internal_err!("a filter has one key, not {}", fields.len()),
         };
         let mut extremes = Extremes::new(&key_type)?;
-        let mut hashes = Vec::new();
+        let mut bloom = None;
         // Whether integers fit a bitmap is known only when all have been seen.
         let (is_integer, mut integers) = (packing::is_integer(&key_type), Vec::new());
         let (mut empty, mut few) = (true, FewKeys::new(&key_type, rows));
@@ -101,16 +89,17 @@ impl KeyFilter {
             if is_integer {
                 integers.push(column.clone());
             } else {
-                hashes.push(Bloom::hashes_of(column)?);
+                bloom.get_or_insert_with(|| Bloom::new(rows)).insert(column)?;
             }
             tokio::task::coop::consume_budget().await;
         }
-        let members = match is_integer {
-            true => Members::of_integers(integers.into(), rows, crew).await?,
-            false => {
-                let hashes = Arc::<[Vec<u64>]>::from(hashes);
-                let bloom = Bloom::build(&hashes, rows, crew, |hashes| Ok(Cow::Borrowed(hashes)));
-                Members::Bloom(bloom.await?, None)
+        let exact = is_integer.then(|| Members::exact(&integers, bitmap_limit(rows))).flatten();
+        let members = match exact {
+            Some(exact) => exact,
+            None => {
+                let mut bloom = bloom.unwrap_or_else(|| Bloom::new(rows));
+                integers.iter().try_for_each(|column| bloom.insert(column))?;
+                Members::Bloom(bloom, is_integer.then(|| FoldedBitmap::new(&integers, rows)))
             }
         };
         let bounds = extremes.filter(|_| !empty).map(Extremes::finish).transpose()?;
@@ -237,30 +226,17 @@ fn bitmap_limit(rows: Rows) -> u64 {
 }
 
 impl Members {
-    async fn of_integers(
-        integers: Arc<[ArrayRef]>,
-        rows: Rows,
-        crew: Option<&Crew>,
-    ) -> Result<Self> {
-        let Some(packing) =
-            Packing::of_chunks(&integers).filter(|it| it.space() <= bitmap_limit(rows))
-        else {
-            let bloom =
-                Bloom::build(&integers, rows, crew, |keys| Bloom::hashes_of(keys).map(Cow::Owned));
-            return Ok(Self::Bloom(
-                bloom.await?,
-                Some(FoldedBitmap::build(&integers, rows, crew).await?),
-            ));
-        };
-        let (space, coder) = (packing.space() as usize, packing.clone());
-        let insert = move |column: &ArrayRef, bits: &Words<AtomicU8>| {
-            bits.set_bits(&coder.encode(std::slice::from_ref(column), column.len()));
-            Ok(())
-        };
-        let mut bits = in_parts(space / 8 + 4, &integers, crew, insert).await?;
+    fn exact(integers: &[ArrayRef], limit_bits: u64) -> Option<Self> {
+        let packing = Packing::of_chunks(integers).filter(|it| it.space() <= limit_bits)?;
+        let mut bits = vec![0; packing.space() as usize / 8 + 4];
+        for column in integers {
+            for code in packing.encode::<u32>(std::slice::from_ref(column), column.len()) {
+                bits[(code / 8) as usize] |= 1 << (code % 8);
+            }
+        }
         // NULLs have set the bit of the code that matches nothing.
-        bits[space / 8] &= !(1 << (space % 8));
-        Ok(Self::Exact { packing, bits })
+        bits[packing.space() as usize / 8] &= !(1 << (packing.space() % 8));
+        Some(Self::Exact { packing, bits })
     }
 }
 
@@ -270,23 +246,13 @@ struct Bloom {
 }
 
 impl Bloom {
-    async fn build<C: Send + Sync + 'static>(
-        chunks: &Arc<[C]>,
-        rows: Rows,
-        crew: Option<&Crew>,
-        hashes_of: fn(&C) -> Result<Cow<'_, [u64]>>,
-    ) -> Result<Self> {
-        let count = (rows.0 * BLOOM_BITS_PER_KEY / 64) as usize + 64;
-        let insert = move |chunk: &C, words: &Words<AtomicU64>| {
-            words.merge(&hashes_of(chunk)?, |hash| (Self::place(hash, count), Self::bits(hash)));
-            Ok(())
-        };
-        Ok(Self { words: in_parts(count, chunks, crew, insert).await? })
+    fn new(rows: Rows) -> Self {
+        Self { words: vec![0; (rows.0 * BLOOM_BITS_PER_KEY / 64) as usize + 64] }
     }
 
     #[inline(always)]
-    fn place(hash: u64, words: usize) -> usize {
-        ((u128::from(hash) * words as u128) >> 64) as usize
+    fn place(&self, hash: u64) -> usize {
+        ((u128::from(hash) * self.words.len() as u128) >> 64) as usize
     }
 
     #[inline(always)]
@@ -298,20 +264,22 @@ impl Bloom {
         let mut hashes = Vec::new();
         hash_rows(std::slice::from_ref(keys), keys.len(), &mut hashes)?;
         // Loading in a loop of its own lets the cache misses overlap.
-        let words: Vec<u64> =
-            hashes.iter().map(|&hash| self.words[Self::place(hash, self.words.len())]).collect();
+        let words: Vec<u64> = hashes.iter().map(|&hash| self.words[self.place(hash)]).collect();
         let has_bits = |row: usize| Self::bits(hashes[row]) & !words[row] == 0;
         Ok(BooleanBuffer::collect_bool(hashes.len(), has_bits))
     }
 
-    /// Of the keys that are not NULL.
-    fn hashes_of(keys: &ArrayRef) -> Result<Vec<u64>> {
+    fn insert(&mut self, keys: &ArrayRef) -> Result<()> {
         let mut hashes = Vec::new();
         hash_rows(std::slice::from_ref(keys), keys.len(), &mut hashes)?;
-        Ok(match keys.logical_nulls() {
-            Some(nulls) => nulls.valid_indices().map(|row| hashes[row]).collect(),
-            None => hashes,
-        })
+        let nulls = keys.logical_nulls();
+        for (row, hash) in hashes.into_iter().enumerate() {
+            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                let place = self.place(hash);
+                self.words[place] |= Self::bits(hash);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -499,31 +467,6 @@ mod tests {
             let predicate = predicate(&filter(keys(0..10_000)).await);
             assert_eq!(passing(&predicate, keys(0..10_000)).len(), 10_000);
             assert!(passing(&predicate, keys(10_000..20_000)).len() < 100);
-        }
-    }
-
-    #[tokio::test]
-    async fn a_filter_that_several_threads_build_passes_every_key() {
-        let crew = Arc::new(Crew::default());
-        for helping in [crew.clone(), crew.clone()] {
-            std::thread::spawn(move || futures::executor::block_on(helping.help()));
-        }
-        for gap in [3_i64, 1 << 32] {
-            // Every part has keys in every word.
-            let chunk =
-                |first: i64| batch(integers((0..2000).map(|row| (row * 100 + first) * gap)));
-            let keys =
-                MemoryStream::try_new((0..100).map(chunk).collect(), chunk(0).schema(), None);
-            let built = KeyFilter::build_with(Box::pin(keys.unwrap()), Rows(200_000), Some(&crew));
-            let filter = built.await.unwrap();
-            let passing = |offset: i64| {
-                filter
-                    .test(&integers((0..200_000).map(|it| it * gap + offset)))
-                    .unwrap()
-                    .count_set_bits()
-            };
-            assert_eq!(passing(0), 200_000);
-            assert!(passing(1) < 2000);
         }
     }
 

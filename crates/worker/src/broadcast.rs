@@ -25,7 +25,7 @@ type Held<T> = (Arc<T>, Arc<Grant>);
 pub struct BroadcastCache {
     governor: Arc<Governor>,
     tables: Once<Held<JoinTable>>,
-    /// The tasks that wait for a table or a filter.
+    /// The tasks that wait for a table.
     crew: Arc<Crew>,
     filters: Once<Option<Held<KeyFilter>>>,
 }
@@ -117,13 +117,8 @@ impl BroadcastCache {
         filter: &RuntimeFilter,
         supply: &Supply,
     ) -> Result<Option<(BroadcastId, Held<KeyFilter>)>, Failure> {
-        let crew = || (self.governor.budget.slots > 1).then(|| self.crew.clone());
-        let build = || build_filter(filter.clone(), self.governor.clone(), supply.clone(), crew());
-        let built = tokio::select! {
-            biased;
-            built = self.filters.get(filter.id, build) => built?,
-            never = self.crew.help() => match never {},
-        };
+        let build = || build_filter(filter.clone(), self.governor.clone(), supply.clone());
+        let built = self.filters.get(filter.id, build).await?;
         if built.is_none() {
             // A later task may find more room.
             self.filters.release(filter.id);
@@ -153,16 +148,13 @@ async fn build_filter(
     filter: RuntimeFilter,
     governor: Arc<Governor>,
     Supply { task_env, bytes_read }: Supply,
-    crew: Option<Arc<Crew>>,
 ) -> Result<Option<Held<KeyFilter>>, Failure> {
     let needed = KeyFilter::memory_needed(filter.rows);
     let Ok(mut grant) = governor.grant(needed) else {
         return Ok(None);
     };
     let keys = task_env.read(&filter.side, &[filter.key], &bytes_read).map_err(to_failure)?;
-    let built = KeyFilter::build_with(keys.stream(), filter.rows, crew.as_deref())
-        .await
-        .map_err(to_failure)?;
+    let built = KeyFilter::build(keys.stream(), filter.rows).await.map_err(to_failure)?;
     grant.settle(built.memory());
     Ok(Some((Arc::new(built), Arc::new(grant))))
 }

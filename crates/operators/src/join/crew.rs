@@ -46,7 +46,7 @@ impl Crew {
     }
 
     /// The results of `work` for each number below `count`. It may be called again for a number.
-    pub(crate) async fn map<T, F>(&self, count: usize, work: F) -> Vec<T>
+    pub(super) async fn map<T, F>(&self, count: usize, work: F) -> Vec<T>
     where
         T: Send + 'static,
         F: Fn(usize) -> T + Send + Sync + 'static,

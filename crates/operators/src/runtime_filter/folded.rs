@@ -3,17 +3,11 @@
 //! The integers are wound around it, each turn with a shift of its own. So keys that are close have bits
 //! that are close, and a scan in the order of its key stays in the cache.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
-
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
-use datafusion::common::Result;
 use pivotwell_protocol::Rows;
 use pivotwell_runtime::bits::where_set;
 
-use super::parts::{Words, in_parts};
-use crate::join::Crew;
 use crate::join::packing::{Integer, with_integers};
 
 const LEAST_BITS_PER_KEY: u64 = 16;
@@ -25,24 +19,14 @@ pub(super) struct FoldedBitmap {
 
 impl FoldedBitmap {
     /// Whatever lies under a NULL counts as a key, which only lets more rows pass.
-    pub async fn build(
-        integers: &Arc<[ArrayRef]>,
-        rows: Rows,
-        crew: Option<&Crew>,
-    ) -> Result<Self> {
+    pub fn new(integers: &[ArrayRef], rows: Rows) -> Self {
         let place_bits = (rows.0 * LEAST_BITS_PER_KEY).next_power_of_two().ilog2().clamp(18, 31);
-        let insert = move |column: &ArrayRef, bits: &Words<AtomicU8>| {
-            bits.set_bits(&with_integers!(
-                column,
-                all => all.iter().map(|&key| place(key, place_bits)).collect(),
-                Vec::new()
-            ));
-            Ok(())
-        };
-        Ok(Self {
-            bitmap: in_parts(1 << (place_bits - 3), integers, crew, insert).await?,
-            place_bits,
-        })
+        let mut bitmap = vec![0; 1 << (place_bits - 3)];
+        let mut set = |place: u32| bitmap[place as usize / 8] |= 1 << (place % 8);
+        for column in integers {
+            with_integers!(column, all => all.iter().for_each(|&it| set(place(it, place_bits))), ())
+        }
+        Self { bitmap, place_bits }
     }
 
     pub fn may_contain(&self, keys: &ArrayRef) -> BooleanBuffer {
