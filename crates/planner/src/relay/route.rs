@@ -1,14 +1,16 @@
 //! Which way each input of a stage takes to its readers, and how many readers may call for it.
 //!
-//! Among W workers, a worker makes about √W calls for an input, unless each call moves a MiB.
+//! Among W workers, a worker makes about √W calls for an input, unless each call moves half a MiB or more.
 //! journal/packs-and-grids.md has the measurements.
 
 use pivotwell_protocol::{ShuffleRoute, most_peers};
 
 use crate::cost::Costs;
 
-/// Passing this much on through one more worker costs about as much as a call does.
+/// Slices are cut so that a call moves this much.
 pub const BYTES_OF_A_CALL: f64 = 1_048_576.0;
+/// One more hop for so many bytes costs about as much as a call does.
+const BYTES_WORTH_A_HOP: f64 = BYTES_OF_A_CALL / 2.0;
 /// So few workers may as well all call each other.
 const FEW_WORKERS: u32 = 16;
 /// A grid would save a reader of so few holders less than the wait for one more stage.
@@ -63,26 +65,28 @@ impl Costs {
             (rounds * workers).max((bytes / BYTES_OF_A_CALL) as usize / sources.max(1))
         };
         let route = |&Scatter { holders, bytes }: &Scatter| {
-            let direct = most_readers(holders, mean.clamp(bytes, MOST_CREDIT * bytes));
+            let credit = mean.clamp(bytes, MOST_CREDIT * bytes);
+            let direct = most_readers(holders, credit);
+            let without_a_hop = most_readers(holders, credit * BYTES_OF_A_CALL / BYTES_WORTH_A_HOP);
             let by_grid = match self.shuffle_route {
                 ShuffleRoute::Grid => true,
                 ShuffleRoute::Direct | ShuffleRoute::Fetch if readers > 1 => false,
                 _ => {
                     self.capacity.workers > FEW_WORKERS
-                        && (direct < readers.min(workers)
+                        && (without_a_hop < readers.min(workers)
                             || holders > most_peers(self.capacity.worker_memory))
                 }
             };
-            // The grid's rows make up to as many calls as its columns.
-            Route {
-                by_grid,
-                has_many_peers: !by_grid && holders > few,
-                most_readers: if by_grid {
-                    most_readers(side, mean.max(bytes) / 2.0)
-                } else {
-                    direct
-                },
-            }
+            let has_many_peers = !by_grid && holders > few;
+            let most_readers = match direct {
+                // The grid's rows make up to as many calls as its columns.
+                _ if by_grid => most_readers(side, mean.max(bytes) / 2.0),
+                // In one wave of such long slices, a slow worker's would end the stage. That costs more than
+                // calls of half a MiB do.
+                _ if has_many_peers && direct >= self.slots() => direct.max(2 * self.slots()),
+                _ => direct,
+            };
+            Route { by_grid, has_many_peers, most_readers }
         };
         inputs.iter().map(route).collect()
     }
@@ -95,7 +99,8 @@ impl Route {
             ShuffleRoute::Direct => false,
             ShuffleRoute::Fetch => readers > 1,
             ShuffleRoute::Auto | ShuffleRoute::Grid => {
-                costs.has_relays() && readers > self.most_readers
+                let saves_calls = readers >= 2 * costs.capacity.workers as usize;
+                costs.has_relays() && saves_calls && readers > self.most_readers
             }
         }
     }
@@ -122,9 +127,9 @@ mod tests {
     }
 
     #[test]
-    fn an_input_goes_directly_if_the_calls_of_its_stage_move_a_mib_on_average() {
-        assert_eq!([by_grid([0.9]), by_grid([1.0])], [[true], [false]]);
-        assert_eq!([by_grid([1.2, 0.5]), by_grid([1.5, 0.5])], [[false, true], [false, false]]);
+    fn an_input_goes_directly_if_the_calls_of_its_stage_move_half_a_mib_on_average() {
+        assert_eq!([by_grid([0.45]), by_grid([0.5])], [[true], [false]]);
+        assert_eq!([by_grid([0.6, 0.25]), by_grid([0.75, 0.25])], [[false, true], [false, false]]);
         assert_eq!(by_grid([100.0, 0.1]), [false, true]);
     }
 }

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{
-    ALL_BUCKETS, Algorithm, BUCKETS, Blocks, BucketRange, PREFIXES, PREFIXES_A_BUCKET, Side, Size,
-    prefix_step,
+    ALL_BUCKETS, Algorithm, BUCKETS, Blocks, BucketRange, PREFIXES, PREFIXES_A_BUCKET,
+    ShuffleRoute, Side, Size, prefix_step,
 };
 
 use super::{LARGEST_BUCKET_SLICE, Portion, SHUFFLE_WAVES, Slicer};
@@ -115,18 +115,16 @@ impl Slicer<'_> {
         let routes = self.costs.routes(&inputs, wished.div_ceil(2).max(to_fit));
         let has_many_peers = routes.iter().any(|route| route.has_many_peers);
         let fewest = wished.div_ceil(2).min(slots).max(to_fit);
-        if routes.iter().any(|route| route.fetches(fewest, self.costs)) {
+        let is_forced = self.costs.shuffle_route == ShuffleRoute::Fetch;
+        if routes
+            .iter()
+            .any(|it| it.fetches(wished, self.costs) && (is_forced || it.most_readers < fewest))
+        {
             return (wished, false);
         }
         let most = routes.iter().map(|route| route.most_readers).min().unwrap_or(wished);
         // A second wave that is not full would leave most slots idle for as long as it lasts.
-        let most = match most {
-            // In one wave of such long slices, a slow worker's would end the stage. That costs more than
-            // calls of half a MiB do.
-            _ if has_many_peers && most >= slots => most.max(2 * slots),
-            _ if most < 2 * slots => most.min(slots),
-            _ => most,
-        };
+        let most = if most < 2 * slots { most.min(slots) } else { most };
         (most.max(fewest).min(wished), has_many_peers || !self.costs.has_relays())
     }
 

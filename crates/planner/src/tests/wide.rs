@@ -185,6 +185,16 @@ fn whatever_the_slots_a_shuffle_makes_few_calls_or_moves_a_mib_in_each() {
 }
 
 #[test]
+fn workers_of_one_slot_fetch_nothing_if_one_wave_of_slices_has_a_mib_for_each_call() {
+    let capacity = Capacity { workers: 64, slots: 64, ..CLUSTER };
+    for (pair, exchanges) in [(Bytes::kib(768), 5), (Bytes::kib(1536), 3)] {
+        let rows = pair.0 * 64 * 64 / ROW_BYTES;
+        let traffic = Traffic::on(capacity, [(rows, 1.0); 2], JoinStrategy::Shuffle);
+        assert_eq!(traffic.outputs.len(), exchanges, "{pair}");
+    }
+}
+
+#[test]
 fn a_small_side_of_a_shuffle_does_not_cost_a_call_between_every_two_workers() {
     let traffic = Traffic::of([(LARGE, 0.02), (LARGE, 0.002)], JoinStrategy::Shuffle);
     assert!(traffic.calls < 4 * 32_000 && traffic.most_peers() < 64, "{}", traffic.calls);

@@ -116,6 +116,7 @@ impl QueryExecution {
         let wanted = |id, it: &Worker| {
             id != attempt.worker
                 && Some(id) != original
+                && entry.homes.as_ref().is_none_or(|homes| homes.are_teammates(id, attempt.worker))
                 && !(length != Length::Long && it.is_quiet(cx.now))
                 && self.exclusions.favours(id, cx.now)
                 && it.slowness.factor() < LAST_WAVE

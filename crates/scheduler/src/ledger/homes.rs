@@ -93,6 +93,11 @@ impl HomeIndex {
         self.teams.get(&worker).copied()
     }
 
+    /// Whether `worker` would call the same peers as `other`. One that is in no team may stand in for any.
+    pub fn are_teammates(&self, worker: WorkerId, other: WorkerId) -> bool {
+        self.team_of(worker).zip(self.team_of(other)).is_none_or(|(own, others)| own == others)
+    }
+
     /// The fragment for one task. The stage's own names the parcels of all workers.
     pub fn fragment_for(&self, stage: &Stage, slice: usize) -> Arc<Fragment> {
         let (Some(homes), [_, ..]) = (&stage.routing.homes, &self.sides[..]) else {
