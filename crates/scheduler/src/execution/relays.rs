@@ -74,14 +74,12 @@ impl QueryExecution {
         is_usable: impl Fn(WorkerId, &Worker) -> bool,
         has_room: impl Fn(&Worker) -> bool,
     ) -> Option<Choice> {
-        let (index, Homes { teams, .. }) =
-            (entry.homes.as_ref()?, entry.stage.routing.homes.as_ref()?);
+        let index = entry.homes.as_ref()?;
         // However slow a holder is, its pack takes no time there.
         let wanted = |id, it: &Worker| {
             is_usable(id, it) && (entry.is_pack() || self.exclusions.favours(id, cx.now))
         };
         let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
-        let usable = |id| cx.workers.get(id).filter(|it| it.takes_work() && wanted(id, it));
         let at_home = |(id, worker): (WorkerId, &Worker)| {
             let slice = *index.waiting_at(id)?.first()?;
             (has_room(worker) && wanted(id, worker) && is_ready(&slice))
@@ -90,6 +88,30 @@ impl QueryExecution {
         if let Some(choice) = cx.workers.by_load().take(LEAST_LOADED).find_map(at_home) {
             return Some(choice);
         }
+        // One step starts many attempts, and a stage that waits for its relays is asked before each.
+        let relays = index.relayed.iter().map(|&id| self.ledger.commits_to_relay(id));
+        let news = (cx.now, entry.timing.commits + relays.sum::<u32>());
+        if index.searched_in_vain.get() == Some(news) {
+            return None;
+        }
+        let choice = self.search_homes(cx, entry, free, wanted, has_room);
+        index.searched_in_vain.set(choice.is_none().then_some(news));
+        choice
+    }
+
+    /// Looks at every home that has a slice waiting.
+    fn search_homes(
+        &self,
+        cx: &Context<'_>,
+        entry: &StageEntry,
+        free: WorkerId,
+        wanted: impl Fn(WorkerId, &Worker) -> bool,
+        has_room: impl Fn(&Worker) -> bool,
+    ) -> Option<Choice> {
+        let (index, Homes { teams, .. }) =
+            (entry.homes.as_ref()?, entry.stage.routing.homes.as_ref()?);
+        let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
+        let usable = |id| cx.workers.get(id).filter(|it| it.takes_work() && wanted(id, it));
         let helps = |id| {
             let suits = |it: &&Worker| {
                 has_room(it)
@@ -106,8 +128,8 @@ impl QueryExecution {
         for (home, waiting) in index.waiting() {
             match usable(home) {
                 Some(worker) if has_room(worker) => {
-                    if let Some(choice) = at_home((home, worker)) {
-                        return Some(choice);
+                    if let Some(slice) = waiting.first().copied().filter(is_ready) {
+                        return Some(Choice::Run(slice, home));
                     }
                 }
                 Some(_) => behind.push((waiting.len(), home)),

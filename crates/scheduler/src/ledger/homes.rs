@@ -1,7 +1,9 @@
 //! The waiting slices of a stage that has [`Homes`], by the worker that each should run on.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pivotwell_planner::{Homes, Stage};
 use pivotwell_protocol::{Blocks, ExchangeId, Fragment, Step, WorkerId};
@@ -19,6 +21,8 @@ pub struct HomeIndex {
     /// position of its join and its exchange.
     bare: Fragment,
     sides: Vec<(usize, ExchangeId)>,
+    /// The time, and the commits of the stage and its relays, when all homes were last searched in vain.
+    pub searched_in_vain: Cell<Option<(Duration, u32)>>,
 }
 
 impl HomeIndex {
@@ -50,6 +54,7 @@ impl HomeIndex {
             readers,
             bare,
             sides,
+            searched_in_vain: Cell::default(),
         };
         waiting.iter().for_each(|&slice| index.set_waiting(stage, slice, true));
         Some(Box::new(index))

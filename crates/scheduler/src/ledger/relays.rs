@@ -76,13 +76,18 @@ impl Ledger {
     /// A committed slice that must be computed again needs the relays that were retired with its stage.
     pub fn resume_relay(&mut self, exchange: ExchangeId) {
         let Some(relay) = self.relay_of(exchange) else { return };
-        // They are retired together.
+        // They are retired together. A relay that is under way is looked at once it has none waiting.
         let is_retired = |it: &SliceEntry| it.state == SliceState::Retired;
-        if self.stages[&relay].slices.iter().any(is_retired) {
+        if !self.wanting.contains(&relay) && self.stages[&relay].slices.iter().any(is_retired) {
             for slice in self.uncommitted(relay) {
                 self.set(relay, slice, SliceState::Waiting);
             }
         }
+    }
+
+    /// How often a slice of the relay that writes `exchange` has committed.
+    pub fn commits_to_relay(&self, exchange: ExchangeId) -> u32 {
+        self.relay_of(exchange).map_or(0, |relay| self.stages[&relay].timing.commits)
     }
 
     pub(super) fn relay_of(&self, exchange: ExchangeId) -> Option<StageId> {
