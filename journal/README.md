@@ -66,6 +66,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Which options for the allocator?](allocator.md) | Four arenas that keep pages for 60 s: half the page faults, for 15% more memory. |
 | [Which groups need no shuffle?](own-keys.md) | Those whose key only one slice can have. |
 | [How is a window's giant partition divided?](giant-windows.md) | By ranges of its order. |
+| [How narrow can a key be?](narrow-keys.md) | UUIDs are 16 bytes, and a few short words are digits. Other texts stay views. Half of the best engine's time is not in reach this way. |
+| [How are many short partitions evaluated?](batched-windows.md) | They are counted into place, and a batch of them is evaluated at once. |
 | [What do vector loops gain?](vector-loops.md) | Up to 15% of a suite's processor time. |
 
 ## Sharing, surviving and scaling
