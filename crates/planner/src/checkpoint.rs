@@ -13,6 +13,7 @@ use crate::estimates::{Exchange, factor_between};
 use crate::legality;
 use crate::plan::Plan;
 use crate::planner::Planner;
+use crate::stage::{Launched, Sample};
 
 /// So many rows say something of a stage, even before its slices are a fair sample of it.
 pub const ROWS_TO_JUDGE: f64 = 100_000.0;
@@ -199,7 +200,9 @@ impl Planner {
         let estimates = &mut self.estimates.scans[scan.0];
         estimates.counted = estimates.counted.max(stage.counts.source);
         let table = estimates.table;
-        let selectivity = (passed.0 as f64).max(0.5) / read.max(1.0);
+        let counted = (passed.0 as f64).max(0.5) / read.max(1.0);
+        let selectivity =
+            estimates.pooled(counted, stage.sample.slices, read / stage.input_rows.max(1.0));
         let (believed, rows) =
             (self.estimates.scan_rows(scan), self.estimates.listed_rows(table).0 as f64);
         let columns = self.estimates.columns_of(table);
@@ -214,6 +217,21 @@ impl Planner {
             self.estimates.scans[scan.0].observe(selectivity);
         }
         diverged
+    }
+
+    /// The rows that `stage` is on course to write in all. First slices that yield fewer rows than the
+    /// sample of their scan did are believed only as far as they outvote it.
+    pub(crate) fn projected_rows(&self, stage: &Launched) -> f64 {
+        let (projected, Sample { slices, input_rows, source, .. }) =
+            (stage.projected_rows(), &stage.sample);
+        let Some(scan) = stage.scan.filter(|_| *slices > 0) else { return projected };
+        let (counted, all) = (source.0 as f64 / input_rows.max(1.0), stage.input_rows.max(1.0));
+        let pooled = self.estimates.scans[scan.0].pooled(counted, *slices, input_rows / all);
+        let written_a_row = match source.0 {
+            0 => stage.planned_rows / stage.estimated_source_rows.max(1.0),
+            source => stage.sample.written.0 as f64 / source as f64,
+        };
+        projected.max(pooled * all * written_a_row)
     }
 
     /// Projects the size of an exchange from the stages that are writing it.
@@ -233,7 +251,7 @@ impl Planner {
         let writers: Vec<_> =
             self.running().filter(|(_, stage)| stage.fragment.sink.exchange == target).collect();
         let to_come =
-            writers.iter().map(|(_, stage)| stage.projected_rows() - stage.counts.written.0 as f64);
+            writers.iter().map(|(_, stage)| self.projected_rows(stage) - stage.counts.written.0 as f64);
         let rows = committed.rows.0 as f64 + to_come.sum::<f64>();
         // The first slices, or one of several writers, can show that an estimate is too low, but
         // not that it is too high.

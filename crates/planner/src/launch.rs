@@ -489,6 +489,7 @@ impl Planner {
             pairs_weighed: 0.0,
             scan: scan.map(|scan| scan.id),
             estimated_source_rows: pipeline.source_rows,
+            planned_rows: written,
             planned_fanouts: pipeline.fanouts.clone(),
             fanouts: pipeline.fanouts.clone(),
             running: true,

@@ -52,6 +52,16 @@ pub struct Search<'a> {
     inlets: Vec<Inlet>,
 }
 
+/// Which pair of a graph that is too large to search is joined next. Neither is always the better.
+#[derive(Clone, Copy)]
+enum Greed {
+    /// The one that takes the least work for what it removes. It may join a large table to all of its
+    /// small ones before the dear join that would have dropped most of its rows.
+    Work,
+    /// The one with the fewest rows.
+    Size,
+}
+
 /// A set of inputs, joined in the best way found.
 #[derive(Clone, Copy)]
 struct Joined {
@@ -199,12 +209,28 @@ impl<'a> Search<'a> {
     /// Completes `tree`, in which `parts` are joined already.
     fn best_above(
         &self,
+        tree: Tree,
+        parts: Vec<Joined>,
+        bias: &dyn Fn(Set, Set) -> f64,
+    ) -> Option<Tree> {
+        if std::env::var("GREED").is_ok_and(|it| it == "size") { return self.best_by(Greed::Size, tree, parts, bias); }
+        if parts.len() <= EXHAUSTIVE_INPUTS || std::env::var("GREED").is_ok_and(|it| it == "work") {
+            return self.best_by(Greed::Work, tree, parts, bias);
+        }
+        let trees = [Greed::Work, Greed::Size].into_iter();
+        let trees = trees.filter_map(|it| self.best_by(it, tree.clone(), parts.clone(), bias));
+        trees.map(|tree| (self.cost(&tree), tree)).min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
+    }
+
+    fn best_by(
+        &self,
+        greed: Greed,
         mut tree: Tree,
         mut parts: Vec<Joined>,
         bias: &dyn Fn(Set, Set) -> f64,
     ) -> Option<Tree> {
         while parts.len() > EXHAUSTIVE_INPUTS {
-            self.join_cheapest_pair(&mut parts, &mut tree, bias)?;
+            self.join_cheapest_pair(greed, &mut parts, &mut tree, bias)?;
         }
         let mut best: Vec<Option<(Joined, usize)>> = vec![None; 1 << parts.len()];
         for choice in 1..best.len() {
@@ -247,9 +273,10 @@ impl<'a> Search<'a> {
         Some(tree)
     }
 
-    /// Joins the two parts that shrink the work most, among those with a key if there are any.
+    /// Joins the two parts that `greed` prefers, among those with a key if there are any.
     fn join_cheapest_pair(
         &self,
+        greed: Greed,
         parts: &mut Vec<Joined>,
         tree: &mut Tree,
         bias: &dyn Fn(Set, Set) -> f64,
@@ -268,9 +295,14 @@ impl<'a> Search<'a> {
             .map(|(probe, build)| {
                 let joined = self.join(&self.describe(probe.set | build.set), &probe, &build).1;
                 let growth = joined.rows / probe.rows.max(build.rows);
-                ((joined.cost - probe.cost - build.cost) * growth, joined, probe.set, build.set)
+                let work = (joined.cost - probe.cost - build.cost) * growth;
+                let rank = match greed {
+                    Greed::Work => (work, 0.0),
+                    Greed::Size => (joined.rows, work),
+                };
+                (rank, joined, probe.set, build.set)
             })
-            .min_by(|a, b| a.0.total_cmp(&b.0))?;
+            .min_by(|(a, ..), (b, ..)| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
         tree.insert(joined.set, (probe, build));
         parts.retain(|part| part.set & joined.set == 0);
         parts.push(joined);

@@ -125,6 +125,8 @@ pub struct History {
     /// A worker has refused this side as a broadcast, or it has outgrown the limit.
     pub build_ruled_out: bool,
     pub probe_ruled_out: bool,
+    /// It has left its place for a broadcast, and is a shuffle only until its build side has sealed.
+    pub awaits_broadcast: bool,
     pub filtered: bool,
     pub swapped: bool,
     /// Its sides have changed places an odd number of times.
@@ -433,6 +435,12 @@ impl Join {
             .collect()
     }
 
+    /// Whether its probe rows are expected to be shuffled, and so to lose their order.
+    pub fn shuffles(&self) -> bool {
+        let History { awaits_broadcast, weighed, build_ruled_out, .. } = self.history;
+        self.strategy == Strategy::Shuffle && (!awaits_broadcast || weighed || build_ruled_out)
+    }
+
     /// Whether the columns of `side` reach the output.
     pub fn shows(&self, side: Side) -> bool {
         self.kind.yields_pairs() || self.kind.preserves(side)
@@ -488,6 +496,7 @@ impl History {
         Self {
             weighed: false,
             switched: false,
+            awaits_broadcast: false,
             offered: false,
             mirrored: !self.mirrored,
             cleared: false,

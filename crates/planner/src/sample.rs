@@ -178,11 +178,12 @@ impl Planner {
                 .min(0.5 / stage.portions.len() as f64),
             passed => passed as f64 / read,
         };
-        let is_trial = stage.fragment.is_narrowed();
+        let (is_trial, places) = (stage.fragment.is_narrowed(), stage.portions.len());
         let is_filtered = is_trial || estimates.filtered;
         let share = share_read.min(1.0);
         self.estimates.count_table(table);
         let estimates = &mut self.estimates.scans[scan.0];
+        estimates.sampled = (passed.0 > 0).then_some((passing, places));
         if is_trial {
             estimates.observe_narrowed(passing);
         } else {
@@ -202,7 +203,7 @@ impl Planner {
             let filters = if is_trial { " through its runtime filters" } else { "" };
             format!("{percent:.1}% of {name} yielded {passed} rows{filters}, so all of it has about {rows:.0} and not {believed:.0}")
         });
-        self.estimates.observe_sample(table, exchange);
+        self.estimates.observe_sample(table, exchange, share);
         self.observe_keys(exchange);
         if share_read >= 1.0 {
             self.observe_spans(exchange);

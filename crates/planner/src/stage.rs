@@ -172,7 +172,9 @@ pub struct Launched {
     /// The rows that a join which fans out had made when the plan was last looked at for that.
     pub pairs_weighed: f64,
     pub scan: Option<ScanId>,
+    /// What its source was expected to yield at launch, and what it was expected to write.
     pub estimated_source_rows: f64,
+    pub planned_rows: f64,
     /// For each join step, its estimated rows out for each probe row: at launch, and now.
     pub planned_fanouts: Vec<f64>,
     pub fanouts: Vec<f64>,

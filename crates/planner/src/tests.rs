@@ -5,6 +5,7 @@ mod file_sizes;
 mod fuel;
 mod giant_steps;
 mod hot_buckets;
+mod large_graphs;
 mod profiles;
 mod scattered;
 mod wide;

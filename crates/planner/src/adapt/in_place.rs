@@ -61,7 +61,9 @@ pub fn shuffle_instead(situation: &Situation<'_>, site: &Site<'_>) -> Option<Piv
     let to_beat = (cost + price) / margin / left;
     estimates.cost_in_place(situation.costs, join, needed, to_beat).is_none().then(|| {
         let reason = format!("{}, so a {other} costs less for the rest", trigger.reason);
-        to_shuffle(situation, join, Trigger { reason, ..trigger.clone() })
+        let mut rest = rest;
+        rest.history.awaits_broadcast = other == Strategy::Broadcast;
+        strategy::change(situation, rest, Strategy::Shuffle, Trigger { reason, ..trigger.clone() })
     })
 }
 

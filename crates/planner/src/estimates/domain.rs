@@ -15,6 +15,8 @@ use crate::plan::ScanId;
 const SKETCH_ERROR: f64 = 1.05;
 /// A sample overrules a catalog that claims this many times the values that it allows.
 const REFUTED: f64 = 1.15;
+/// The room between the ends of a sample of consecutive numbers, for each row. It misses the table's ends.
+const DENSE: std::ops::Range<f64> = 0.7..1.05;
 
 /// The values that a join key is drawn from, before any filter.
 #[derive(Clone, Copy, Debug)]
@@ -130,7 +132,8 @@ impl Estimates {
                 distinct.max(1.0) * table_rows / catalog_rows,
                 self.doubts(table) && table_rows > catalog_rows,
             ),
-            Some(distinct) => (distinct, false),
+            // A table that has outgrown its statistics may have any number of new values.
+            Some(distinct) => (distinct, self.doubts(table) && table_rows > catalog_rows),
         };
         let sampled = self.sampled.get(&column);
         let (least, most) = sampled.map_or((1.0, table_rows), |it| (it.least, it.most));
@@ -145,8 +148,8 @@ impl Estimates {
         }
     }
 
-    /// Learns what a sample of a table proves about its columns' values.
-    pub fn observe_sample(&mut self, table: TableId, sample: ExchangeId) {
+    /// Learns what a sample of this `share` of a table proves about its columns' values.
+    pub fn observe_sample(&mut self, table: TableId, sample: ExchangeId, share: f64) {
         let sample = &self.exchanges[sample.index()];
         let rows = sample.size.rows;
         for sketch in sample.sketches.iter().filter(|sketch| rows > sketch.nulls) {
@@ -154,9 +157,18 @@ impl Estimates {
             let distinct = sketch.distinct.estimate().clamp(1.0, present);
             // The rest of the table repeats its values at least as often as the sample does.
             let most = self.table_rows[table.index()] * distinct / rows.0 as f64;
-            let least = drawn_from(present, distinct / SKETCH_ERROR).min(most);
+            let (room, table_rows) = (sketch.span.room(), self.table_rows[table.index()]);
+            // In a table that is in its order a value's rows lie together, so each place has its share.
+            let is_ordered = 2.0 * sample.room_apart[&sketch.column] < room;
+            // Values that never repeat, and have about a place each, are the table's own numbers.
+            let is_dense = distinct * SKETCH_ERROR > present && DENSE.contains(&(room / table_rows));
+            let least = match (is_dense, is_ordered) {
+                (true, _) => most,
+                (false, true) => distinct / share,
+                (false, false) => drawn_from(present, distinct / SKETCH_ERROR),
+            };
+            let least = least.min(most);
             let clustered = 2.0 * distinct > sample.values_apart[&sketch.column];
-            let room = sketch.span.room();
             self.sampled.insert(sketch.column, Sampled { least, most, room, clustered });
         }
     }

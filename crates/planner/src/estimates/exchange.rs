@@ -35,6 +35,8 @@ pub struct Exchange {
     sketched: BTreeMap<ColumnId, Rows>,
     /// For each sketched column, the sum of its outputs' own counts of values.
     pub values_apart: BTreeMap<ColumnId, f64>,
+    /// And the sum of the room in their spans.
+    pub room_apart: BTreeMap<ColumnId, f64>,
     sums: OutputSums,
     /// The buckets that stand out in the whole exchange. Their sizes are lower bounds, since only the
     /// outputs in which a bucket stood out are counted.
@@ -95,6 +97,7 @@ impl Exchange {
             sketches: Vec::new(),
             sketched: BTreeMap::new(),
             values_apart: BTreeMap::new(),
+            room_apart: BTreeMap::new(),
             sums: OutputSums::default(),
             in_hot_buckets: Size::default(),
             hot_buckets: BTreeMap::new(),
@@ -134,6 +137,7 @@ impl Exchange {
         for sketch in &output.sketches {
             *self.sketched.entry(sketch.column).or_default() += output.size.rows;
             *self.values_apart.entry(sketch.column).or_default() += sketch.distinct.estimate();
+            *self.room_apart.entry(sketch.column).or_default() += sketch.span.room();
             match self.sketches.iter_mut().find(|merged| merged.column == sketch.column) {
                 Some(merged) => merge(merged, sketch),
                 None => self.sketches.push(sketch.clone()),

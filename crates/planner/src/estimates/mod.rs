@@ -83,6 +83,8 @@ pub struct ScanEstimates {
     pub runtime_selectivity: f64,
     /// If runtime filters have come since it was last counted: the rows that it had without them.
     pub untried: Option<f64>,
+    /// If its last sample found rows: the share that passed, and at how many places it looked.
+    pub sampled: Option<(f64, usize)>,
     /// Rows that are known to pass the filters.
     pub counted: Rows,
     /// There are no others.
@@ -90,6 +92,19 @@ pub struct ScanEstimates {
 }
 
 impl ScanEstimates {
+    /// The share of its rows that is expected to pass, if this `share` has in its first `slices`, which
+    /// are the part `done` of it.
+    ///
+    /// The rows that pass often lie together, so a slice tells of the others no more than a place of a
+    /// sample does, however many rows it has. Each has one vote on the part that is not done.
+    pub fn pooled(&self, share: f64, slices: usize, done: f64) -> f64 {
+        let Some((sampled, places)) = self.sampled else { return share };
+        // Runtime filters may have come since.
+        let sampled = sampled.min(self.selectivity * self.runtime_selectivity).max(share);
+        let (slices, places) = (slices as f64, places as f64);
+        done * share + (1.0 - done) * (slices * share + places * sampled) / (slices + places)
+    }
+
     /// Learns that this `share` of the rows pass whatever filters it has.
     pub fn observe(&mut self, share: f64) {
         if self.runtime_selectivity < 1.0 {
@@ -147,6 +162,7 @@ impl Estimates {
             selectivity,
             runtime_selectivity: 1.0,
             untried: None,
+            sampled: None,
             counted: Rows(0),
             exact: false,
         });

@@ -180,8 +180,7 @@ impl Estimates {
     ) -> Option<((ColumnId, ScanColumn<'a>), Alignment)> {
         let keys = TableRead::of(&join.build, self)?.keys(&join.keys, self);
         let aligned = keys.into_iter().filter_map(|key| {
-            let shuffles = |join: &Join| join.strategy == Strategy::Shuffle;
-            let probe = ordered_origin(&join.probe, key.0, self, shuffles)?;
+            let probe = ordered_origin(&join.probe, key.0, self, Join::shuffles)?;
             Some((key, self.alignment(probe, key.1)?))
         });
         aligned.min_by(|a, b| a.1.excess_rows.total_cmp(&b.1.excess_rows))

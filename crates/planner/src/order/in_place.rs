@@ -1,6 +1,6 @@
 //! Tells the search for an order which of its candidate joins could be done in place.
 
-use pivotwell_protocol::{ColumnId, Strategy};
+use pivotwell_protocol::ColumnId;
 
 use super::Search;
 use crate::graph::{Set, members};
@@ -16,10 +16,9 @@ impl Search<'_> {
         let keys =
             members(ordered).flat_map(|it| self.keys_between(it, build).map(move |key| (it, key)));
         let aligned = keys.filter_map(|(probe, (probe_key, build_key))| {
-            let shuffles = |join: &Join| join.strategy == Strategy::Shuffle;
             let build_key = table.bounded(build_key, graph.estimates)?;
             let probe_key =
-                ordered_origin(graph.inputs[probe].plan, probe_key, graph.estimates, shuffles)?;
+                ordered_origin(graph.inputs[probe].plan, probe_key, graph.estimates, Join::shuffles)?;
             graph.estimates.alignment(probe_key, build_key)
         });
         aligned.min_by(|a, b| a.excess_rows.total_cmp(&b.excess_rows))
