@@ -250,8 +250,9 @@ impl Planner {
         let (expected, committed) = (exchange.expected, exchange.size);
         let writers: Vec<_> =
             self.running().filter(|(_, stage)| stage.fragment.sink.exchange == target).collect();
-        let to_come =
-            writers.iter().map(|(_, stage)| self.projected_rows(stage) - stage.counts.written.0 as f64);
+        let to_come = writers
+            .iter()
+            .map(|(_, stage)| self.projected_rows(stage) - stage.counts.written.0 as f64);
         let rows = committed.rows.0 as f64 + to_come.sum::<f64>();
         // The first slices, or one of several writers, can show that an estimate is too low, but
         // not that it is too high.

@@ -1,7 +1,7 @@
 //! Searches a join graph for its cheapest tree, and builds the plan for it.
 //!
 //! The search is exhaustive over bushy trees and both sides of each join. A larger graph is first
-//! shrunk greedily, so that planning time stays bounded.
+//! shrunk greedily, in two ways, so that planning time stays bounded.
 
 mod cycles;
 mod filtering;
@@ -213,8 +213,7 @@ impl<'a> Search<'a> {
         parts: Vec<Joined>,
         bias: &dyn Fn(Set, Set) -> f64,
     ) -> Option<Tree> {
-        if std::env::var("GREED").is_ok_and(|it| it == "size") { return self.best_by(Greed::Size, tree, parts, bias); }
-        if parts.len() <= EXHAUSTIVE_INPUTS || std::env::var("GREED").is_ok_and(|it| it == "work") {
+        if parts.len() <= EXHAUSTIVE_INPUTS {
             return self.best_by(Greed::Work, tree, parts, bias);
         }
         let trees = [Greed::Work, Greed::Size].into_iter();

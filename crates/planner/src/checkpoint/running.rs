@@ -139,8 +139,10 @@ impl Planner {
                 }
                 let writers: Vec<_> =
                     input.driving_stages().iter().map(|id| &self.stages[id.index()]).collect();
-                let counted: f64 =
-                    writers.iter().map(|it| self.projected_rows(it) - it.counts.written.0 as f64).sum();
+                let counted: f64 = writers
+                    .iter()
+                    .map(|it| self.projected_rows(it) - it.counts.written.0 as f64)
+                    .sum();
                 let believed = self.estimates.rows(&self.situation().halted(input));
                 let told = writers.len() == input.drivers().len() && !writers.is_empty();
                 let to_come = match told && writers.iter().all(|it| it.is_telling()) {

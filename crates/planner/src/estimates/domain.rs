@@ -161,7 +161,8 @@ impl Estimates {
             // In a table that is in its order a value's rows lie together, so each place has its share.
             let is_ordered = 2.0 * sample.room_apart[&sketch.column] < room;
             // Values that never repeat, and have about a place each, are the table's own numbers.
-            let is_dense = distinct * SKETCH_ERROR > present && DENSE.contains(&(room / table_rows));
+            let is_dense =
+                distinct * SKETCH_ERROR > present && DENSE.contains(&(room / table_rows));
             let least = match (is_dense, is_ordered) {
                 (true, _) => most,
                 (false, true) => distinct / share,

@@ -17,8 +17,12 @@ impl Search<'_> {
             members(ordered).flat_map(|it| self.keys_between(it, build).map(move |key| (it, key)));
         let aligned = keys.filter_map(|(probe, (probe_key, build_key))| {
             let build_key = table.bounded(build_key, graph.estimates)?;
-            let probe_key =
-                ordered_origin(graph.inputs[probe].plan, probe_key, graph.estimates, Join::shuffles)?;
+            let probe_key = ordered_origin(
+                graph.inputs[probe].plan,
+                probe_key,
+                graph.estimates,
+                Join::shuffles,
+            )?;
             graph.estimates.alignment(probe_key, build_key)
         });
         aligned.min_by(|a, b| a.excess_rows.total_cmp(&b.excess_rows))
