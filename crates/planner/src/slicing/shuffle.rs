@@ -155,10 +155,12 @@ impl Slicer<'_> {
         let may_multiply = self.estimates.hot_buckets(&builds);
         let hot: BTreeSet<u16> =
             parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
-        let searches = self
-            .fragment
-            .joins()
-            .any(|it| it.build.broadcast.is_none() && it.algorithm == Algorithm::Search);
+        // A task that may turn to searching will do so for a hot key, and sorts all of its rows first.
+        let searches = self.fragment.joins().any(|join| {
+            let is_searchable =
+                join.residual.iter().any(|&it| self.estimates.expr(it).is_searchable);
+            join.build.broadcast.is_none() && join.algorithm != Algorithm::Hash && is_searchable
+        });
         let most_work = if searches { WORK_OF_A_SEARCH } else { 1e6 };
         let sizes = hot.into_iter().map(|bucket| {
             let rows = |parts| {
