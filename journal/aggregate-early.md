@@ -38,3 +38,8 @@ Either way the new plan must cost less than half of the pairs that are left. Whe
 - Variances and sums of intervals could be multiplied too. Nobody has written that.
 - A side with no column left to group by, as in a cross join, is not grouped.
 - Once a stage finishes [its own keys](own-keys.md), its aggregate no longer moves. The count at the build side's sealing comes before that.
+
+## Measured
+
+At scale 10 on three workers of two slots, the join above takes 1.2 to 1.4 processor seconds, and its hand-written form 1.4 to 1.7, in three turns of a release build on an overloaded machine. The answers are equal.
+With true statistics the pivot came in no query of freight at scale 10, nor of TPC-H, TPC-DS, music, `groups`, `keys`, `nulls` and `warehouse` at scale 0.4. Larger scales of those were not tried.

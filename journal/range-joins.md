@@ -45,3 +45,11 @@ The run was cut off there. An optimised build, the lookups, and ten times the ro
 
 **A wrong guess:** that slicing needed no change. A hot bucket was priced by its pairs, so a searched join without keys was cut into many slices that
 each built and spilled the whole table. Pricing it by its rows took a million by a million rows, in workers of 256 MiB, from 19 s to 8 s, though the load had also fallen.
+
+## A hot key that will be searched
+
+An `ASOF` join on a key that is hot on both sides took more processor time with each worker. Its stage began by testing pairs, so its hot buckets were cut as if
+every pair would be tested. Each of those slices then turned to searching, and sorted the key's whole build side again. Such a bucket is now cut as one that is searched.
+
+At scale 4 on 32 workers, that took the stage from 176 attempts to 64, and the query from 13 times the processor time of a join on even keys to 1.7 times. Each is one run on an overloaded machine, and the second is of a barely optimised build.
+The key's build side is still sorted by each of its few slices, so more workers do not make it faster. That would take cutting both sides by ranges.
