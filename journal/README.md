@@ -69,6 +69,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is a window's giant partition divided?](giant-windows.md) | By ranges of its order. |
 | [How narrow can a key be?](narrow-keys.md) | UUIDs are 16 bytes, and a few short words are digits. Other texts stay views. Half of the best engine's time is not in reach this way. |
 | [How are many short partitions evaluated?](batched-windows.md) | They are counted into place, and a batch of them is evaluated at once. |
+| [How is a giant group's median found?](giant-percentiles.md) | A random sample brackets it, and the values outside are only counted, where they lie. |
 | [What do vector loops gain?](vector-loops.md) | Up to 15% of a suite's processor time. |
 
 ## Sharing, surviving and scaling
@@ -76,6 +77,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | Question | Outcome |
 |---|---|
 | [Whose task runs next?](fair-shares.md) | That of the query which would finish first under even shares, in turns of a core. |
+| [How does a worker share its cores?](turns-by-time.md) | By rank, and then by time computed. By turns, a join beside costly scans never ended. |
 | [Who fails when something runs out?](user-limits.md) | The user who has the most. An unread query gives up its place. |
 | [What was left to break, once statements were contained?](breaking-containment.md) | Plans, footers, rows for clients, and a worker full of one user's tasks. |
 | [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |
@@ -86,6 +88,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. These are the counts from before [its fix](bugs/n29-healthy-holders-were-called-slow.md). |
 | [How should recovery weigh its cost?](recovery-by-cost.md) | Spend on doing without a worker what waiting for it has cost. Nobody is stopped, and nothing is deleted. |
 | [What does a broken link cost?](detours.md) | A detour through a third worker, or at last through the coordinator. Only a worker that many cannot reach is left out. |
+| [What may an idle or a full link cost?](quiet-links.md) | No ping and no detour. Small tables are kept where they are read. |
 | [Why did statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, a write was not allowed to start over, and a last holder was not waited for. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
 | [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
@@ -122,6 +125,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is a table of 100,000 files planned?](many-files.md) | An unread file gets a nominal count of rows, which the worker scales. |
 | [How do rows get in and out?](copy-and-deletes.md) | Through a staging folder. The coordinator cuts CSV, and reads Iceberg's deletes once. |
 | [How does a write keep its order?](write-order.md) | It sorts its strays into files of their own. |
+| [What does a load cost on many workers?](loads-at-scale.md) | It gathers its statistics as it writes, and sorts its strays in two levels. |
 | [How are rows changed?](changing-rows.md) | By deletion vectors in the catalog. |
 | [How is a mistake undone?](time-travel.md) | Each commit leaves a row that says how. Small files are not kept, since their rows are found by number. |
 | [What does every read and commit pass?](one-path.md) | One function each. A shortcut supplies only a plan or a file. |
