@@ -57,6 +57,21 @@ before the last changes to placement. It charges a fetch's pass at a third of th
 A fetch fixes each worker's share in advance, and with one slot it saves few calls. So a shuffle stays direct if one wave of slices has a MiB for each call.
 It is then cut into two waves, because one repeated 2.3% of a skewed join's work in races. Its calls may then move only half a MiB.
 
+## On 240 machines
+
+Commit `c7f93dc8` on one-core machines, one run each, with every answer right. The join is `03` on keys in no order, whose limit is 3.5 to 3.9 s directly and 5.8 s by the grid.
+
+| Route | Seconds | Processor seconds of all workers | Work repeated |
+|---|--:|--:|--:|
+| `auto`, which fetched, on cold connections | 19.8 | 1,528 | 2.0% |
+| `direct` | 15.7 | 1,587 | 0.9% |
+| `fetch` | 15.3 | 1,360 | 2.0% |
+| `grid` | 14.2 | 1,381 | 1.6% |
+
+No holder was called slow, and there was no detour. The three routes tie, and the fetches mostly waited: 90% of workers had made their packs after 0.15 s, and the last after 7 s.
+By reading, a stage with a long backlog had one more place on each worker than a stage at its end, so later relays kept the last packs out. All relays now have the same
+places, which has not run on machines. The two stages that filter a hot bucket by key are not relays and have no such place.
+
 ## What went wrong
 
 - **Taking a late home's slices.** At 2 ns of work for a byte, idle workers took local slices, 13% more bytes were sent, and the join took 24.6 s against 23.1. The bound is now 4 ns.
@@ -71,8 +86,8 @@ It is then cut into two waves, because one repeated 2.3% of a skewed join's work
 |---|---|---|
 | 4W√W calls, or one for each MiB | Yes in the planner's tests, but one for half a MiB near the thresholds | The tables above. Up to 16 workers there are no relays. |
 | A worker's processor time on 240, over that on 16: 1.25 | 2.6 on one machine, from 3.1 | Half of the cores idle on 16, and 240 share them, so this is no fair pair. It was not profiled. |
-| Twice the network's limit | Not measured | It needs separate machines. |
-| 1% of work repeated | 1 to 2.5% in the simulator | Races of the last slices. With costly calls, one to five of its 240 machines were still called slow. |
+| Twice the network's limit | 2.5 to 5 times, on 240 machines | The scans take 3 s before anything is sent, and the last packs were late. The join with late skew took 4.1 times its limit, and spilled. |
+| 1% of work repeated | 0.8 to 2.0% on 240 machines | Races of the last slices. With costly calls, one to five of its 240 machines were still called slow. |
 | A loss at 75%: 1.15 | 1.19 by `fetch` on 240, and 1.3 by `direct` on 64, in the simulator | The lost worker's scans, packs and fetch are made again one after another. |
 | At most 3√W peers, in a skewed join on 128 workers | 64 to 69 at most and about 33 in the median, from 127 | The machine was overloaded, and over 200 races went to other rows and columns. They now stay in their team, which was not measured. The stages of hot buckets have no homes. |
 | Sending during the scans | Not built | A fetch overlaps only the joins of earlier parcels. Ranges are dealt from sealed sizes and hot buckets. |

@@ -250,8 +250,9 @@ impl QueryExecution {
             if !is_recovery && !worker.is_idle() && worker.held_up.contains(&self.term.query) {
                 return false;
             }
-            let extra =
-                extra.max(ahead * worker.hello.slots as usize) + entry.relays_beside_slots(worker);
+            let extra = extra
+                .max(ahead * worker.hello.slots as usize)
+                .max(entry.relays_beside_slots(worker));
             worker.has_room_for(room, extra, |query| query != self.term.query && rank(query) > own)
                 || worker.lets_in(self.term.query, cx.shares)
         };

@@ -29,10 +29,11 @@ const SHORTEST_HOPELESS: f64 = 0.5;
 const SLOTS_FOR_A_RELAY: u32 = 4;
 
 impl StageEntry {
-    /// How many of its tasks `worker` may be sent beyond its slots.
+    /// How many of its tasks `worker` may be sent beyond its slots. It is the same for every relay, and more
+    /// than for any other stage, or those would keep the last slices of an earlier relay from ever starting.
     pub(super) fn relays_beside_slots(&self, worker: &Worker) -> usize {
         let is_relay = self.stage.is_relay && self.homes.is_some();
-        if is_relay { 1 + (worker.hello.slots / SLOTS_FOR_A_RELAY) as usize } else { 0 }
+        if is_relay { 2 + (worker.hello.slots / SLOTS_FOR_A_RELAY) as usize } else { 0 }
     }
 
     /// Whether a second attempt at a slice that has so many seconds `left` is worth the bytes that it would
