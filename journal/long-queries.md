@@ -52,6 +52,7 @@ A query waited only for others that held 2% of a disk, and of 200 none does. The
 |---|---|---|
 | Five minutes on 64 workers, with a kill every 20 s: `long kills 64 1 10000000 100 20 3` | 1.3 | 1.04, 1.17 |
 | The same with pauses | 1.3 | 1.02, 1.09 |
+| An hour on 32 × 2, with a kill every minute, one seed: `long kills 32 2 10000000 1200 60 1` | It ends | 0.87 of the calm run |
 | 200 equal joins: the last, over all in turn | 1.15 | 0.92, 0.92 |
 | A join of 4 s beside eight that are eight times longer: `long beside 3 2 10000000 1 8 3` | 2 | 1.83, 1.86 |
 

@@ -57,6 +57,24 @@ The median and the worst run. The last column has no laggards, and only speeds a
 | From 90% of the workers to the last | 10% | 51%, 71% | 12%, 24% | 6%, 7% |
 | Rows read from afar | 2% | 0.8% | 0.01% | 0 |
 
+| 240 × 32, with the same work for each slot | Aim | Before (one seed) | After | After, with no laggards |
+|---|---|---|---|---|
+| A join in place, over its ideal | 1.2 | 4.36, 7.29 | 1.95, 2.50 | 1.42, 1.52 |
+| From 90% of the workers to the last | 10% | 56%, 75% | 35%, 52% | 11%, 19% |
+
+At 60% of the ideal capacity (`tails peak`), over all three seeds:
+
+| | Aim | Before | After |
+|---|---|---|---|
+| On 1,000: p99 slowdown | 2 | 42 | 2.5 |
+| On 1,000: the busiest sender, in MB and over the mean | 5 | 46,000; 56 | 880; 17 |
+| On 64: p99 slowdown | 2 | 14.7 | 6.2 |
+| The same with a worker killed, paused, or ten times slower | 3 | Not measured | 11.8, 5.9, 11.7 |
+| On 64: the busiest sender, in MB and over the mean | 5 | 4,800; 4.9 | 1.2; 36 |
+
+The runs on 240 and 1,000 came before one last change. Until then a stranger could race a slice by reading from its *other* holder, which is not the late one. But that holder was busy, or it would
+have raced the slice itself. On 64, that made the busiest sender 2,400 MB, and p99 slowdown 9.8. The peak was not run to its end on 240 × 32.
+
 ## What it costs
 
 Where sending is cheap (`Hardware::OWN`), strangers used to help a little. Over four seeds of `timed rush 64 5000000`, the median rate fell from 13.4 to 13.0 queries a second. In `timed steady 240 5000000`
@@ -66,6 +84,7 @@ p99 slowdown rose from 3.7 to 4.2, at a rate that rose from 7.2 to 7.7. With no 
 
 - **Slow neighbours.** A file's second copy is on one of the next three disks, so a run of workers can shed only two workers' worth of files, however long it is. Among a thousand there is always
   a run of a dozen slow ones, and a few pairs of which both are laggards. The last attempts of the runs that were traced were all there. Copies on both sides, or further away, would mend that, and let two lost disks share a file more often.
+- **Long slices in a short stage.** On 7,680 slots a slice takes a third of a stage of 2 s, to spare the coordinator. A machine that turns slow has 32 of them, which must be run again. This was traced in one run.
 - **The last gather** takes 0.15 to 0.3 s of the 2.3, in calls.
 - **Queueing.** In this peak, 8% of the queries need the whole cluster, which is 60% full. Served in turn, over a quarter of those would wait for longer than they run, whatever the placement.
 - Parts of a stripe still have the same second holder. Chains already spread a lost worker's share along one lap, and parts would triple the files of small tables. It was not built.

@@ -236,8 +236,8 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         let disks = holders.iter().map(|&it| &locality.holders[it].disk).chain(minor_holders);
         let loans = disks.filter_map(|&disk| {
             let (id, it) = cx.workers.with_disk(disk)?;
-            // A race that reads from another holder adds nothing to the late one's load.
-            let is_asked = is_worth_it || late.is_some_and(|late| late != id);
+            // A minor holder cannot race the slice itself. Any other would do that for less than sending it.
+            let is_asked = is_worth_it || late.is_some() && minor_holders.contains(&disk);
             let loan = credits.ask(id, it.hello.slots, sending / computing, cx.now)?;
             let order = (Some(id) == late, it.slowness.class(), credits.lent_by(id));
             (is_asked && it.takes_work() && !it.is_quiet(cx.now)).then_some((order, loan))
