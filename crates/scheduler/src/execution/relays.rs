@@ -3,6 +3,7 @@
 //! A home decides only how many bytes and calls a shuffle takes. A slice leaves it if that worker is gone
 //! or unwanted, or if an idle worker of its team would gain more than the move costs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pivotwell_planner::{Homes, Tie};
@@ -18,6 +19,7 @@ use crate::workers::Worker;
 
 /// A worker that has just gained room is nearly always among so many of the least loaded.
 const LEAST_LOADED: usize = 8;
+const RELAYS_TRIED: usize = 4;
 /// A shorter slice would be begun at its home before another worker had made its calls.
 const SHORTEST_TO_MOVE: Duration = Duration::from_millis(20);
 /// In nanoseconds. A slice that computes for longer than this on each byte is less work to send than to run.
@@ -80,11 +82,10 @@ impl QueryExecution {
         let wanted = |id, it: &Worker| {
             is_usable(id, it) && (entry.is_pack() || self.exclusions.favours(id, cx.now))
         };
-        let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
         let at_home = |(id, worker): (WorkerId, &Worker)| {
-            let slice = *index.waiting_at(id)?.first()?;
-            (has_room(worker) && wanted(id, worker) && is_ready(&slice))
-                .then_some(Choice::Run(slice, id))
+            let waiting =
+                index.waiting_at(id).filter(|_| has_room(worker) && wanted(id, worker))?;
+            Some(Choice::Run(self.first_ready(entry, waiting)?, id))
         };
         if let Some(choice) = cx.workers.by_load().take(LEAST_LOADED).find_map(at_home) {
             return Some(choice);
@@ -98,6 +99,13 @@ impl QueryExecution {
         let choice = self.search_homes(cx, entry, free, wanted, has_room);
         index.searched_in_vain.set(choice.is_none().then_some(news));
         choice
+    }
+
+    /// Of the slices `waiting` at one home. A fetch that lacks one holder's pack must not hold up those from
+    /// the other holders. The slices of a join all wait for the same parcel.
+    fn first_ready(&self, entry: &StageEntry, waiting: &BTreeSet<usize>) -> Option<usize> {
+        let tried = waiting.iter().take(if entry.stage.is_relay { RELAYS_TRIED } else { 1 });
+        tried.copied().find(|&slice| self.ledger.has_relayed_inputs(entry, slice))
     }
 
     /// Looks at every home that has a slice waiting.
@@ -129,7 +137,7 @@ impl QueryExecution {
         for (home, waiting) in index.waiting() {
             match usable(home) {
                 Some(worker) if has_room(worker) => {
-                    if let Some(slice) = waiting.first().copied().filter(is_ready) {
+                    if let Some(slice) = self.first_ready(entry, waiting) {
                         return Some(Choice::Run(slice, home));
                     }
                 }
