@@ -66,14 +66,15 @@ At 60% of the ideal capacity (`tails peak`), over all three seeds:
 
 | | Aim | Before | After |
 |---|---|---|---|
-| On 1,000: p99 slowdown | 2 | 42 | 2.5 |
-| On 1,000: the busiest sender, in MB and over the mean | 5 | 46,000; 56 | 880; 17 |
+| On 1,000: p99 slowdown | 2 | 42 | 3.5 |
+| On 1,000: the busiest sender, in MB and over the mean | 5 | 46,000; 56 | 2,900; 5.9 |
 | On 64: p99 slowdown | 2 | 14.7 | 6.2 |
 | The same with a worker killed, paused, or ten times slower | 3 | Not measured | 11.8, 5.9, 11.7 |
 | On 64: the busiest sender, in MB and over the mean | 5 | 4,800; 4.9 | 1.2; 36 |
 
-The runs on 240 and 1,000 came before one last change. Until then a stranger could race a slice by reading from its *other* holder, which is not the late one. But that holder was busy, or it would
-have raced the slice itself. On 64, that made the busiest sender 2,400 MB, and p99 slowdown 9.8. The peak was not run to its end on 240 × 32.
+The runs of single joins came before one last change. Until then a stranger could race a slice by reading from its *other* holder, which is not the late one. But that holder was busy, or it would
+have raced the slice itself. On 64, that made the busiest sender 2,400 MB, and p99 slowdown 9.8. **On 1,000 the earlier build did better**: 2.5, with 880 MB, and 0.2% of rows read from afar against 1.8%.
+Other commits lie between the two builds, and the cause was not traced. The peak was not run to its end on 240 × 32.
 
 ## What it costs
 
