@@ -41,11 +41,13 @@ Core-seconds on `warehouse` at scale 3, [on a very busy machine](narrow-keys.md#
 - **That an accumulator gives NULL for a group that got no rows.** DataFusion's take every group to have a value until they meet a NULL or a filter. So `min` of an empty frame was
   the type's greatest value, from `32ea4fa6` until "Give an empty window frame NULL, also where no row is NULL". The random test had NULLs in every column, and found it only through the states of blocks.
   Half of its columns now have none.
+- **That `min` and `max` are the same for groups as for frames.** DataFusion's accumulator for groups of floats forgets what came before a NaN, and starts at the greatest finite number.
+  `GROUP BY` avoids it, and these frames did not, from `32ea4fa6` on. They now go to DataFusion's window, and the test has NaN and infinities.
 
 ## What is left
 
 The general plan still takes: fewer than 4,096 rows, so that small results keep PostgreSQL's order; a window without partitions; a task with a partition of over 262,144 rows, or 16,384
-if its prefixes can tie; rows of over 1 KiB; and rows that memory refuses. Long frames of float sums, `RANGE` with offsets, `ntile`, `percent_rank`, `cume_dist`, `nth_value` and `IGNORE NULLS` get the new sort,
+if its prefixes can tie; rows of over 1 KiB; and rows that memory refuses. `min` and `max` of floats, long frames of float sums, `RANGE` with offsets, `ntile`, `percent_rank`, `cume_dist`, `nth_value` and `IGNORE NULLS` get the new sort,
 but are evaluated by DataFusion. Merging blocks would change how floats are rounded.
 
 `bit_or` in a sliding frame is still refused by the general plan, and so works only where the batched one takes the rows.

@@ -41,10 +41,11 @@ impl Dice {
     }
 }
 
-/// The row's number, two columns for partitions, and four for orders and arguments.
+/// The row's number, two columns for partitions, four for orders and arguments, and odd floats.
 fn columns(dice: &mut Dice) -> Vec<ArrayRef> {
     let text =
         |it: Option<i32>| it.map(|it| format!("{}{it}", "a long text ".repeat(it as usize % 3)));
+    let odd = |it: i32| [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, 5.0][(it + 3) as usize];
     let partitions = dice.one_of(&[3, 20, 400, 4000]);
     vec![
         Arc::new(Int32Array::from_iter_values(0..ROWS as i32)),
@@ -54,6 +55,7 @@ fn columns(dice: &mut Dice) -> Vec<ArrayRef> {
         Arc::new(dice.values(9).map(text).collect::<StringViewArray>()),
         Arc::new(dice.values(9).map(|it| it.map(f64::from)).collect::<Float64Array>()),
         Arc::new(dice.values(9).map(|it| it.map(i128::from)).collect::<Decimal128Array>()),
+        Arc::new(dice.values(4).map(|it| it.map(odd)).collect::<Float64Array>()),
     ]
 }
 
@@ -90,6 +92,7 @@ fn call(dice: &mut Dice, has_ties: bool, registry: &dyn FunctionRegistry) -> Win
         ("avg", vec![col("c5")]),
         ("bit_xor", vec![col("c3")]),
         ("min", vec![col("c3").lt(lit(5))]),
+        (dice.one_of(&["min", "max"]), vec![col("c7")]),
         ("row_number", vec![]),
         ("lag", vec![value.clone()]),
         ("lead", vec![value.clone(), offset.clone()]),
@@ -97,7 +100,7 @@ fn call(dice: &mut Dice, has_ties: bool, registry: &dyn FunctionRegistry) -> Win
         ("first_value", vec![value.clone()]),
         ("last_value", vec![value]),
     ];
-    let (name, arguments) = dice.one_of(if has_ties { &calls[..10] } else { &calls });
+    let (name, arguments) = dice.one_of(if has_ties { &calls[..11] } else { &calls });
     let function = registry.udwf(name).map(WindowFunctionDefinition::from);
     let is_aggregate = function.is_err();
     let function = function.unwrap_or_else(|_| registry.udaf(name).unwrap().into());
@@ -151,7 +154,7 @@ async fn random_windows_have_the_rows_of_the_general_plan() {
             assert!(
                 found == expected,
                 "seed {seed}: {}",
-                program.expr(window.calls[at - 7].1).unwrap()
+                program.expr(window.calls[at - ids.len()].1).unwrap()
             );
         }
     }

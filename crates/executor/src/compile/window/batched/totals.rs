@@ -58,7 +58,13 @@ fn groupable(call: &Call) -> Option<&AggregateFunctionExpr> {
         plain.or(expr.downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr))?;
     let has_arguments = !function.expressions().is_empty();
     let is_plain = has_arguments && !function.is_distinct() && function.order_bys().is_empty();
-    (is_plain && function.groups_accumulator_supported()).then_some(function)
+    // DataFusion's extremes of groups of floats are wrong beside a NaN or an infinity.
+    let is_sound = !(picks(function) && function.field().data_type().is_floating());
+    (is_plain && is_sound && function.groups_accumulator_supported()).then_some(function)
+}
+
+fn picks(function: &AggregateFunctionExpr) -> bool {
+    ["min", "max"].contains(&function.fun().name())
 }
 
 /// DataFusion's accumulators take every group to have a value until they have met a NULL or a filter.
@@ -78,8 +84,7 @@ fn empty_groups(
 fn has_exact_states(function: &AggregateFunctionExpr) -> Result<bool> {
     let is_exact =
         |it: &DataType| it.is_primitive() && !it.is_floating() || *it == DataType::Boolean;
-    let picks = ["min", "max"].contains(&function.fun().name());
-    Ok(picks || function.state_fields()?.iter().all(|state| is_exact(state.data_type())))
+    Ok(picks(function) || function.state_fields()?.iter().all(|state| is_exact(state.data_type())))
 }
 
 /// Leaves out each frame that is the same as the one before it. Also returns where each one went.
