@@ -14,3 +14,6 @@ with mutual TLS, the probe, the generator's totals and a timed loss, and how lon
 
 They do. With a quarter of the usual data for each worker, all steps but `long_queries` took four minutes, and every answer was right. The shuffle of 1.8 s that lost a worker took 3.0.
 The tunnel's work showed as waiting for a core: 31% of the slots' time in that shuffle's join, beside 12% of sending.
+
+The first run on 240 left gaps in the loads, the shuffles and the peak hour. A second run asks whether the later changes close them: statistics that loads gather and sorts in two levels,
+the fixes of late packs and of the route that `auto` takes, and divided slices and ranks.
