@@ -170,9 +170,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Which work was in history, and not in `18898b89`?](unreleased-work.md) | Features and speed work. [`uniting/`](uniting/) tells how it was brought in. |
 | [How were the two lines united?](uniting/README.md) | With the one's structure and the other's rules. The freight joins take 1.03 of their time. |
 | [Which fixes never reached a release?](fixes-that-were-lost.md) | About 25, of which most have left only their ids. |
-| [Where does the time go on 999 machines?](where-the-time-goes.md) | Half of a join is its tail, and a shuffle takes seven times the network's limit. |
-| [How are walls found before many machines are borrowed?](rehearsal-at-full-size.md) | A real coordinator loads and queries stretched tables on stand-ins. |
-| [Do packs and staying with the holders work on separate machines?](packs-and-holders-on-separate-machines.md) | The questions for 16 and 240 machines. |
+| [Where does the time go on 999 machines?](on-999-machines.md) | Half of a join is its tail, and a shuffle takes seven times the network's limit. |
 | [What do shorter loops in scans, joins and shuffles gain?](blocks-and-narrow-codes.md) | About 4% of the processor time. |
 | [How fast after joins in place?](speed-after-joins-in-place.md) | From 0.88 to 1.97 of the faster peer's time. |
 | [And on queries that were held out?](held-out-queries.md) | Slower than on those that we tuned to. Three others break the fifth promise. |

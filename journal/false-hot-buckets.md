@@ -1,6 +1,6 @@
 # Which buckets are hot?
 
-**The problem.** [On 999 machines](where-the-time-goes.md) one ordinary query held the coordinator for 88 s and took 7 GiB, because the planner split 3,583 of 4,096 buckets.
+**The problem.** [On 999 machines](on-999-machines.md) one ordinary query held the coordinator for 88 s and took 7 GiB, because the planner split 3,583 of 4,096 buckets.
 
 **Cause.** A writer reports a bucket that has over a 64th of its output. With many slots most outputs are small, and in one of 50 rows every row does. The planner took
 a bucket that *any* output had reported for a hot one. Reported on both sides, it was taken for one key whose rows multiply. The slicer then listed every output for every such bucket.

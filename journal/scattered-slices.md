@@ -1,6 +1,6 @@
 # What happens to a slice whose keys are scattered?
 
-**The problem.** [On 999 machines](where-the-time-goes.md) a join that takes 4 s in place was stopped at 100. After 2 s one slice needed more build files than a task can be told of, and
+**The problem.** [On 999 machines](on-999-machines.md) a join that takes 4 s in place was stopped at 100. After 2 s one slice needed more build files than a task can be told of, and
 the planner turned all that was left into a shuffle. One small file was enough. A file of under 512 rows recorded no gaps, so two rows with distant keys spanned all the keys between them.
 
 | Option | Verdict |
