@@ -25,7 +25,7 @@ where the bounds of pages exclude nothing. Its lookup read 1.1 MB and took 23 ms
 
 ## 500 machines
 
-[The manual](../docs/scale.md#separate-machines) has the figures. The run used 235 core-hours: six minutes to start, six to load, and fifteen for the steps, each of which ran once.
+[The figures](#the-figures) are below. The run used 235 core-hours: six minutes to start, six to load, and fifteen for the steps, each of which ran once.
 
 - **The efficiency is 44%, from 17%, and the aim is 70.** The 16 workers got faster too, from 14 s to 8.9.
 - **Idle time is the loss, not work.** With false statistics `09_late_skew` needs 3.0 s of each core on 499 workers, and 2.8 on 16. But a worker is idle for 2.4 s, against 0.6.
@@ -39,3 +39,46 @@ where the bounds of pages exclude nothing. Its lookup read 1.1 MB and took 23 ms
 - **The lost machine cost nothing that one run can show.** It went two seconds into the join, when it held little. A late loss was not tried.
 
 Nothing was mended after this run.
+
+## The figures
+
+The program was `1110872b`, on [the usual machines](../docs/scale.md#separate-machines), and each figure is one run.
+The false statistics turn the tables' sizes upside down, and `file_statistics` is off.
+These joins' answers equalled the generator's totals:
+
+| Seconds | 16 workers, true statistics | 16, false | 499, true | 499, false |
+|---|---:|---:|---:|---:|
+| `01_correlated_filters` | 0.9 | 0.8 | 1.5 | 2.1 |
+| `03_correlation_across_a_join` | 2.0 | 1.2 | 3.2 | 2.4 |
+| `09_late_skew` | 5.2 | 3.8 | 9.4 | 6.3 |
+| `19_chain` | 2.8 | 2.0 | 4.5 | 3.7 |
+| `20_star` | 1.2 | 1.1 | 5.9 | 5.5 |
+| Efficiency of the five (aim: 70%) | | | **50%** | **44%** |
+| `03` on keys in no order | 7.0 | 6.6 | 18.2 | 17.9 |
+| `09` on keys in no order | 27.9 | 26.8 | 62.3 | 61.0 |
+| Efficiency of those two (aim: 50%) | | | **43%** | **42%** |
+
+The worst regret is that of `01`: 1.37, for an aim of 1.3. The runs with true statistics came first, on cold caches, which flatters every regret.
+The five joins run mostly [in place](../docs/joins.md), and move little. On 499 workers those are still idle for about half of the time.
+
+The other answers, 24,000 of them, equalled those of runs that did not adapt. No query ended in an error.
+
+| | 16 workers | 499 | Aim |
+|---|---:|---:|---:|
+| Regret when the large table `payments` is said to have 10 MB: in place, and shuffled | 0.90, 1.01 | 1.09, 0.95 | 1.5 |
+| Regret when a tiny table is said to have a billion rows | 0.96 | 0.88 | 1.5 |
+| Work repeated with no fault, in the worst join | 1.4% | **3.0%** | 2% |
+| The most changes of one join's strategy at the broadcast limit, with a tenth of the workers slowed | | 1 | 2 |
+| A shuffled join in which a machine lost its power, and two calm runs before it | | 17.0 s; 18.8, 18.8 | 3 s more |
+| Exact streams with pivots, during four power losses, two pauses of 30 s and a partition | | 15 of 15 | All |
+| The slowest 1% of slowdown in three minutes at 60% of capacity, and the worst | | **3.2**, 14 | 2 |
+| The same with those seven faults | | **3.3**, 93 | 3 |
+| A lookup of one parcel in three tables | 19 ms | 29 ms | |
+| Such lookups a second, from 128 clients, of 100 parcels of which a few are hot | 993 | **676** | 2,000 |
+| The peak memory of any worker, and of the coordinator | 1.5 GiB, 0.3 | 2.3, 0.8 | |
+| The coordinator's busy cores during the five joins | 0.25 | 0.8 | |
+| Plain TCP from up to 64 peers at once: the median machine, and the first percentile | 131 MB/s, 89 | 112, 69 | |
+| A fixed computation: the median machine, and the slowest | 0.39 s, 0.52 | 0.41, 0.70 | |
+
+The streams began with a forced plan or under `pivot_chaos`, since pivots otherwise come before the first row. The three minutes had 42 queries a second,
+on tables of a 144th of the size.

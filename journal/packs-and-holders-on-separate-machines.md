@@ -17,3 +17,9 @@ The tunnel's work showed as waiting for a core: 31% of the slots' time in that s
 
 The first run on 240 left gaps in the loads, the shuffles and the peak hour. A second run asks whether the later changes close them: statistics that loads gather and sorts in two levels,
 the fixes of late packs and of the route that `auto` takes, and divided slices and ranks.
+
+## The first run
+
+The program was `c7f93dc8`, on 16 and on 240 one-core workers. [The manual](../docs/scale.md#separate-machines) has the method and the figures, and
+[the raw results](../benchmarks/results/scale/c7f93dc8) have the rest. Every answer was right. The efficiency, the load and the lost worker met their aims once they were corrected for the machines' speeds.
+The tails, the shuffles, the repeated work and the peak hour did not.
