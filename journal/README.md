@@ -167,6 +167,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [And those since `3936fd77`?](cost-since-3936fd77.md) | A lookup takes 16% more time, and an ordered `string_agg` 27% less. |
 | [Does a record of clients under faults keep the promises?](record-of-044f2de5.md) | No row of 68,464 statements was wrong, doubled or lost. Eight of 35 runs broke a lesser promise. |
 | [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
+| [Do packs, early aggregates and batched windows give wrong answers?](second-try-of-packs-and-pivots.md) | Two were found: extremes of floats beside a NaN, and counts past a `bigint`. |
 | [Which work was in history, and not in `18898b89`?](unreleased-work.md) | Features and speed work. [`uniting/`](uniting/) tells how it was brought in. |
 | [How were the two lines united?](uniting/README.md) | With the one's structure and the other's rules. The freight joins take 1.03 of their time. |
 | [Which fixes never reached a release?](fixes-that-were-lost.md) | About 25, of which most have left only their ids. |
