@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use pivotwell_catalog::{Altered, Layout, Need, Refill, TableDefinition, conflict};
 use pivotwell_protocol::{Error, Result};
+use pivotwell_runtime::nul_bytes::check_no_nul;
 use pivotwell_sql::tables::{Alteration, Creation, Insertion, Source, written_name};
 use pivotwell_visit::PlanWalks;
 
@@ -135,7 +136,8 @@ impl Request {
         if is_volatile(&plan) {
             return Ok(None);
         }
-        Ok(self.optimize(state, plan).ok().and_then(|it| insertion.compute(&it.plan)))
+        let value = self.optimize(state, plan).ok().and_then(|it| insertion.compute(&it.plan));
+        Ok(value.filter(|it| check_no_nul(it, it.schema_ref()).is_ok()))
     }
 }
 
