@@ -6,6 +6,7 @@
 mod accumulate;
 mod bits;
 mod collectors;
+mod counts;
 mod distinct;
 mod exact;
 mod extremes;
@@ -52,7 +53,7 @@ pub use self::ordered::IN_ORDER;
 pub use self::percentile::{Bracket, Narrower, Samples};
 pub use self::picks::PICK;
 use self::texts::Texts;
-pub use self::weighted::{Copies, keeping_states, weighted};
+pub use self::weighted::{Copies, checked, keeping_states, weighted};
 use crate::functions::time::INTERVAL;
 use crate::functions::{
     PROVISIONAL_NUMERIC, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric,

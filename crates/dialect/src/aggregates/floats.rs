@@ -89,7 +89,8 @@ impl Total for FloatSum {
         let mut allocated = 0;
         for (row, group) in rows {
             let (total, state) = (&mut totals[group], &mut states.value(row));
-            total.count += read_count(state)?;
+            let count = total.count.checked_add(read_count(state)?);
+            total.count = count.ok_or_else(|| raise(out_of_range("bigint")))?;
             allocated += total.finite.add_written(state)?;
             if !state.is_empty() {
                 allocated += total.add_infinite([read_count(state)?, read_count(state)?]);

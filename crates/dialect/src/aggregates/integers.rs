@@ -66,8 +66,8 @@ fn fits(digits: &i128) -> bool {
     Decimal128Type::is_valid_decimal_precision(*digits, 38)
 }
 
-/// Each term is a group, a sum, its count and its carries.
-fn add_all<const CARRIES: usize>(
+/// Each term is a group, a sum, its count and its carries. Only those of states can overflow the last two.
+fn add_all<const CARRIES: usize, const STATES: bool>(
     totals: &mut [IntegerSum<CARRIES>],
     terms: impl Iterator<Item = (usize, i128, u64, i64)>,
 ) -> Result<usize> {
@@ -76,7 +76,14 @@ fn add_all<const CARRIES: usize>(
         let total = &mut totals[group];
         let (sum, overflow) = { total.sum }.overflowing_add(term);
         overflowed |= overflow;
-        let carries = carries + if overflow { term.signum() as i64 } else { 0 };
+        let carry = if overflow { term.signum() as i64 } else { 0 };
+        if STATES {
+            let carries = carries.checked_add(carry).and_then(|it| it.checked_add(total.carries()));
+            if { total.count }.checked_add(count).is_none() || CARRIES > 0 && carries.is_none() {
+                return Err(raise(out_of_range("numeric value")));
+            }
+        }
+        let carries = carries + carry;
         let carries = { total.carries }.map(|own| own + carries);
         *total = IntegerSum { sum, count: total.count.wrapping_add(count), carries };
     }
@@ -121,10 +128,13 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
         };
         if let Some(integers) = values[0].as_primitive_opt::<Int64Type>() {
             let integers: &[i64] = integers.values();
-            return add_all(totals, rows.map(|(row, group)| term(group, integers[row].into())));
+            return add_all::<_, false>(
+                totals,
+                rows.map(|(row, group)| term(group, integers[row].into())),
+            );
         }
         let decimals: &[i128] = values[0].as_primitive::<Decimal128Type>().values();
-        add_all(totals, rows.map(|(row, group)| term(group, decimals[row])))
+        add_all::<_, false>(totals, rows.map(|(row, group)| term(group, decimals[row])))
     }
 
     fn add_to_few(
@@ -152,7 +162,7 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
                 (group, sum.into(), count, 0)
             };
             let lanes = sum_by_group(terms, groups, totals.len());
-            add_all(totals, lanes.into_iter().enumerate().map(term))?;
+            add_all::<_, false>(totals, lanes.into_iter().enumerate().map(term))?;
         }
         Ok(true)
     }
@@ -170,7 +180,7 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
             let count = counts.map_or(1, |counts| counts.value(row));
             (group, sums.value(row), count, carries.map_or(0, |carries| carries.value(row)))
         };
-        add_all(totals, rows.filter(|&(row, _)| sums.is_valid(row)).map(term))
+        add_all::<_, true>(totals, rows.filter(|&(row, _)| sums.is_valid(row)).map(term))
     }
 
     fn state(totals: &[Self], call: &Call) -> Vec<ArrayRef> {

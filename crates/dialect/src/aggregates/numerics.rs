@@ -126,6 +126,10 @@ impl<const SQUARES: bool> Total for NumericSum<SQUARES> {
             let state = &mut states.value(row);
             while !state.is_empty() {
                 let (scale, count) = (read_count(state)? as i32, read_count(state)?);
+                let mut counts = totals[group].parts.iter().map(|part| part.count);
+                counts
+                    .try_fold(count, u64::checked_add)
+                    .ok_or_else(|| raise(out_of_range("bigint")))?;
                 let sums = [read_sum(state)?, read_sum(state)?];
                 allocated += totals[group].plus(Part { scale, count, sums });
             }

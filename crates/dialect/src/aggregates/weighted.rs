@@ -16,7 +16,8 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, PhysicalExpr};
 
-use super::accumulate::{Call, Scalable};
+use super::accumulate::{self, Call, Scalable};
+use super::counts::Count;
 use super::floats::FloatSum;
 use super::integers::{IntegerSum, SAFE_DIGITS};
 use super::numerics::NumericSum;
@@ -79,6 +80,24 @@ pub fn keeping_states(
         None => Weighted::new(call.clone(), input)?,
     };
     Weighted { keeps_states: true, ..own }.bind(call.expressions(), input)
+}
+
+/// `call`, for merging states that may have come from rows with weights. It raises an error if they overflow.
+pub fn checked(
+    call: Arc<AggregateFunctionExpr>,
+    input: &SchemaRef,
+) -> Result<Arc<AggregateFunctionExpr>> {
+    match counts(&call) {
+        Some(_) => weighted((call, input), None, Vec::new(), input),
+        None => Ok(call),
+    }
+}
+
+/// What stands in for the accumulator of `call`, if that is a plain `count`.
+fn counts(call: &AggregateFunctionExpr) -> Option<accumulate::Groups<Count>> {
+    let is_plain = !call.is_distinct() && call.order_bys().is_empty();
+    (is_plain && call.fun().name() == "count")
+        .then(|| accumulate::Groups::new(Kind::Sum, &DataType::Int64, &DataType::Int64))
 }
 
 #[derive(Debug)]
@@ -182,9 +201,10 @@ impl Weighted {
 
     fn groups(&self) -> Result<Groups> {
         let call = self.call.clone();
-        let merged = match call.groups_accumulator_supported() {
-            true => call.create_groups_accumulator()?,
-            false => Box::new(GroupsAccumulatorAdapter::new(move || call.create_accumulator())),
+        let merged: Box<dyn GroupsAccumulator> = match counts(&call) {
+            Some(counts) => Box::new(counts),
+            None if call.groups_accumulator_supported() => call.create_groups_accumulator()?,
+            None => Box::new(GroupsAccumulatorAdapter::new(move || call.create_accumulator())),
         };
         Ok(Groups { own: self.clone(), merged })
     }
@@ -226,7 +246,11 @@ impl AggregateUDFImpl for Weighted {
         if self.keeps_states {
             return internal_err!("an aggregate below a join has no keys");
         }
-        Ok(Box::new(Single { own: self.clone(), merged: self.call.create_accumulator()? }))
+        let merged: Box<dyn Accumulator> = match counts(&self.call) {
+            Some(counts) => Box::new(accumulate::Single(counts)),
+            None => self.call.create_accumulator()?,
+        };
+        Ok(Box::new(Single { own: self.clone(), merged }))
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {

@@ -18,7 +18,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
-use pivotwell_dialect::Collector;
+use pivotwell_dialect::{Collector, checked};
 use pivotwell_operators::aggregate::accelerated;
 use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId};
 use pivotwell_runtime::exec::Exec;
@@ -187,7 +187,8 @@ fn bind_calls(program: &Program, aggregate: &Aggregate) -> Result<(Vec<Call>, Sc
     }
     let arguments = program.schema(&read.into_iter().sorted().dedup().collect_vec())?;
     let bind = |call: &AggregateCall| {
-        weighting::finished(call, program.aggregate(call.call, &arguments)?.aggregate, &arguments)
+        let bound = checked(program.aggregate(call.call, &arguments)?.aggregate, &arguments)?;
+        weighting::finished(call, bound, &arguments)
     };
     Ok((aggregate.calls.iter().map(bind).collect::<Result<_>>()?, arguments))
 }
