@@ -30,9 +30,9 @@ Both have tests in `tests/bugs/test_packs_and_pivots.py`.
 largest finite float for an infinity. Batched windows used DataFusion's grouped accumulators, which `GROUP BY` already avoids for that reason.
 The test fails on `53f1a36c`, and passes on the program from before the batches. The tester had no build of the fix.
 
-**run31, open.** A self-join of four sides of 400,000 rows on eight keys now ends in a second, and its `count(*)` of 5 × 10¹⁹ comes out negative.
-Its `avg` is 13.35 where 3.5 is right. `weighted.rs` checks each product of weights, but the states are then merged by additions that wrap:
-in DataFusion's `count`, and in the counts of our averages. Checked merges would mend it. Before `aggregate_early` no query could reach such a count.
+**run31, fixed.** A self-join of four sides of 400,000 rows on eight keys now ends in a second, and its `count(*)` of 5 × 10¹⁹ came out negative.
+Its `avg` was 13.35 where 3.5 is right. `weighted.rs` checks each product of weights, but the states were then merged by additions that wrapped:
+in DataFusion's `count`, and in the counts of our averages. Those merges now raise 22003, and `counts.rs` merges counts in place of DataFusion. Before `aggregate_early` no query could reach such a count.
 
 A `percentile_cont` between two equal infinities is that infinity, and NaN in PostgreSQL. The code does that on purpose.
 

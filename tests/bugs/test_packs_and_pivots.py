@@ -3,7 +3,6 @@
 import psycopg
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, ours, referee, servers
 
 __all__ = ["agree", "ours", "referee", "servers"]
@@ -25,7 +24,6 @@ def test_run30_the_extremes_of_a_window_keep_nans_and_infinities(agree, value):
         WINDOW w AS (PARTITION BY i % 7)""")
 
 
-@known_issue("the count wraps round", fails_with="AssertionError: wrapped")
 @pytest.mark.parametrize(("call", "right"), [("count(*)", 5 * 10**19), ("avg(k)", 3.5)])
 def test_run31_more_rows_than_a_bigint_holds_give_no_wrong_total(ours, call, right):
     try:
