@@ -44,6 +44,10 @@ costs everybody their history, and that versions shrink the scratch space of que
 and compactions, sorts and open transactions all rest on their only growing. So a restore takes time in proportion to the table. Sharing files between two
 tables would mend that, and is not built: a file's record belongs to one manifest.
 
+Column ids alone cannot say whether two versions have the same column, since a replacement numbers its own from 1. A grant on a masked column thus opened the
+unmasked one before it. Nor can table ids, since a rewrite changes them: a restore past one moved grants by name. So a layout has a random `lineage`, which only a replacement
+changes. Numbering on from the replaced table would not do, because that can be undropped, and then gives out the same ids.
+
 ## Columns
 
 Files have had field ids since the [versioned records](versioned-tables.md), and the scan could bind by them for Iceberg. What was missing is that a table's definition and its layout are

@@ -262,6 +262,9 @@ fn of_directory(change: &DirectoryChange) -> Vec<Event> {
         SetRelationOwner { name, owner } => {
             ("ALTER TABLE", name.to_string(), Some(format!("OWNER TO {owner}")))
         }
+        ForgetColumnGrants(table) => {
+            ("ALTER TABLE", table.to_string(), Some("REVOKE ALL on its columns".into()))
+        }
         FollowColumn { table, column, to } => {
             let renamed = to.as_ref().map(|to| format!("RENAME COLUMN {column} TO {to}"));
             (

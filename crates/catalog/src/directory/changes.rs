@@ -105,6 +105,8 @@ pub enum DirectoryChange {
         table: QualifiedName,
         query: QualifiedName,
     },
+    /// Drops the grants on a table's columns, since others take their place.
+    ForgetColumnGrants(QualifiedName),
 }
 
 impl DirectoryChange {
@@ -139,6 +141,7 @@ impl DirectoryChange {
             | Self::SetRelationOwner { name, .. }
             | Self::CreateIndex { table: name, .. }
             | Self::FollowColumn { table: name, .. }
+            | Self::ForgetColumnGrants(name)
             | Self::Materialize { table: name, .. }
             | Self::CommentOnRelation { name, .. } => std::slice::from_ref(name),
             Self::Grant(Object::Relation(name), _) if !self.withdraws_access() => {
@@ -200,6 +203,9 @@ impl Directory {
                 let view = self.relation_mut(query);
                 view.companion = Some(table);
                 view.acl = Acl::of_owner(view.owner, Privilege::OF_RELATIONS);
+            }
+            ForgetColumnGrants(table) => {
+                self.relation_mut(self.own(who, table)?.id).column_acls.clear();
             }
             FollowColumn { table, column, to } => {
                 self.follow_column(self.own(who, table)?.id, column, to)

@@ -89,8 +89,10 @@ impl Directory {
         let id =
             if self.relations.contains_key(&former.table.id) { fresh } else { former.table.id };
         let (acl, mut column_acls) = (rights.acl, rights.column_acls);
-        // Today's grants may be on columns that it lacks.
-        column_acls.retain(|column, _| former.table.column_acls.contains_key(column));
+        // Today's grants are on the columns of its replacement, whatever their names.
+        if id != former.table.id {
+            column_acls.clear();
+        }
         let (kind, name) = (RelationKind::Table(table), name.name.clone());
         self.add_relation(RelationEntry {
             id,

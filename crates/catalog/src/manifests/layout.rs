@@ -37,6 +37,15 @@ enum VersionedLayout {
         alterations: Alterations,
         checks: Vec<Check>,
     },
+    V4 {
+        rules: Vec<ColumnRule>,
+        constraints: Constraints,
+        fields: Fields,
+        clustering: Clustering,
+        alterations: Alterations,
+        checks: Vec<Check>,
+        lineage: u64,
+    },
 }
 
 /// What `CREATE TABLE` fixes, beyond the schema.
@@ -50,6 +59,9 @@ pub struct Layout {
     pub clustering: Clustering,
     pub alterations: Alterations,
     pub checks: Vec<Check>,
+    /// Drawn at random where the `fields` are numbered anew, and 0 in an older table. An `ALTER` keeps it.
+    /// Two versions' ids mean the same columns only if they agree in it.
+    pub lineage: u64,
 }
 
 /// A condition that is false in no row.
@@ -144,8 +156,10 @@ pub enum Rounding {
 impl Layout {
     /// All but its `copies`.
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
-        let Self { rules, constraints, fields, clustering, alterations, checks, .. } = self.clone();
-        super::records::encode(&VersionedLayout::V3 {
+        let Self { rules, constraints, fields, clustering, alterations, checks, lineage, .. } =
+            self.clone();
+        super::records::encode(&VersionedLayout::V4 {
+            lineage,
             checks,
             rules,
             constraints,
@@ -160,13 +174,50 @@ impl Layout {
             VersionedLayout::V1 { rules, constraints, fields, clustering } => {
                 Self { copies, rules, constraints, fields, clustering, ..Self::default() }
             }
-            VersionedLayout::V2 { rules, constraints, fields, clustering, alterations } => {
-                Self { copies, rules, constraints, fields, clustering, alterations, checks: vec![] }
-            }
+            VersionedLayout::V2 { rules, constraints, fields, clustering, alterations } => Self {
+                copies,
+                rules,
+                constraints,
+                fields,
+                clustering,
+                alterations,
+                ..Self::default()
+            },
             VersionedLayout::V3 { rules, constraints, fields, clustering, alterations, checks } => {
-                Self { copies, rules, constraints, fields, clustering, alterations, checks }
+                Self {
+                    copies,
+                    rules,
+                    constraints,
+                    fields,
+                    clustering,
+                    alterations,
+                    checks,
+                    lineage: 0,
+                }
             }
+            VersionedLayout::V4 {
+                rules,
+                constraints,
+                fields,
+                clustering,
+                alterations,
+                checks,
+                lineage,
+            } => Self {
+                copies,
+                rules,
+                constraints,
+                fields,
+                clustering,
+                alterations,
+                checks,
+                lineage,
+            },
         })
+    }
+
+    pub fn new_lineage() -> u64 {
+        rand::random()
     }
 
     pub fn cluster_by(&mut self, columns: &[usize]) -> Result<()> {

@@ -388,6 +388,7 @@ impl Alteration {
         let layout = Layout {
             copies: self.layout.copies,
             fields: ids,
+            lineage: self.layout.lineage,
             rules,
             clustering,
             alterations,

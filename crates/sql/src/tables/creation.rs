@@ -153,8 +153,11 @@ impl Creation {
         let before = replaced.map_or(0, |it| it.copies);
         let copies = self.copies.unwrap_or(before.max(DEFAULT_COPIES));
         let fields = pivotwell_catalog::Fields::numbered(rules.len());
-        let checks = self.checks.clone();
-        Ok((definition, Layout { copies, rules, constraints, fields, checks, ..Layout::default() }))
+        let (checks, lineage) = (self.checks.clone(), Layout::new_lineage());
+        Ok((
+            definition,
+            Layout { copies, rules, constraints, fields, checks, lineage, ..Layout::default() },
+        ))
     }
 }
 

@@ -58,7 +58,11 @@ impl Tables {
 }
 
 /// The columns that are the same in two versions of a relation, by their names and their ids.
+/// A replacement shares none with the table before it.
 pub fn same_columns(versions: [(&Table, &Layout); 2]) -> Vec<String> {
+    if versions[0].1.lineage != versions[1].1.lineage {
+        return Vec::new();
+    }
     let [one, other] = versions.map(|(table, layout)| {
         Vec::from_iter(
             table.definition.schema.fields().iter().map(|it| it.name()).zip(layout.fields.ids()),

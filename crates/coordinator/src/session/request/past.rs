@@ -107,8 +107,16 @@ impl Request {
         let changes = changes_to_follow(&directory, entry, &today, &past);
         let definition = TableDefinition::stored(name.to_string(), past.0.definition.schema);
         let fields = past.1.fields.restored_from(&today.1.fields);
-        let layout =
-            Layout { fields, copies: today.1.copies, alterations: Default::default(), ..past.1 };
+        // Later versions of a replaced table may have used ids that neither of these two knows of.
+        let lineage =
+            if today.1.lineage == past.1.lineage { past.1.lineage } else { Layout::new_lineage() };
+        let layout = Layout {
+            fields,
+            lineage,
+            copies: today.1.copies,
+            alterations: Default::default(),
+            ..past.1
+        };
         // An owner may restore a table that they may not read.
         self.statement.may_read = Some(today.0.id);
         let insertion = Insertion::into_new(definition.clone(), layout.clone());
@@ -126,7 +134,8 @@ fn query(sql: &str) -> Result<Box<ast::Query>> {
 }
 
 /// Takes the grants, views and indexes of today's columns along to the `past` ones. Those of a column that the
-/// table lacked go. Columns are the same by their ids within one table, and else by their names.
+/// table lacked go. Columns are the same by their ids. Across a replacement, views and indexes go by
+/// their names, and no grant on a column stays.
 fn changes_to_follow(
     directory: &Directory,
     entry: &RelationEntry,
@@ -144,9 +153,10 @@ fn changes_to_follow(
                 .zip(layout.fields.ids()),
         )
     });
+    let is_replaced = today.1.lineage != past.1.lineage;
     let position_then = |name: &String| {
         let id = now.iter().find(|it| it.0 == *name)?.1;
-        then.iter().position(|it| if today.0.id == past.0.id { it.1 == id } else { it.0 == *name })
+        then.iter().position(|it| if is_replaced { it.0 == *name } else { it.1 == id })
     };
     let was_a_key = |columns: &[String]| {
         let key: Option<Vec<_>> = columns.iter().map(position_then).collect();
@@ -156,6 +166,9 @@ fn changes_to_follow(
         directory.indexes_of(entry.id).filter(|(_, it)| it.is_unique && !was_a_key(&it.columns));
     let mut changes =
         lost.map(|(it, _)| DirectoryChange::DropIndex(directory.name_of(it))).collect_vec();
+    if is_replaced && !entry.column_acls.is_empty() {
+        changes.push(DirectoryChange::ForgetColumnGrants(directory.name_of(entry)));
+    }
     let follow = |column: &str, to: Option<String>| DirectoryChange::FollowColumn {
         table: directory.name_of(entry),
         column: column.into(),

@@ -104,7 +104,15 @@ impl Request {
             LoadSource::Round { table, sent, .. } if *table == insertion.table.version() => {
                 (None, sent.as_ref().map(|it| &*it.0))
             }
-            LoadSource::Round { .. } => return Err(conflict(&insertion.table.definition.name)),
+            // This is no `conflict`, since each retry would bring the same rows for the former columns.
+            LoadSource::Round { .. } => {
+                let message = format!(
+                    "table \"{}\" was changed during the COPY",
+                    insertion.table.definition.name
+                );
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+                    .with_hint("Nothing was loaded. Run the COPY again."));
+            }
             LoadSource::Client { .. } => {
                 return Err(Error::unsupported("COPY FROM STDIN through this client").with_hint(
                     "Use psql's \\copy, a PostgreSQL driver, or Flight SQL's ingestion.",
