@@ -150,8 +150,9 @@ impl Modification {
         widen_first_table(rows, &mut |scan| {
             let pinned = source_as_provider(&scan.source)?;
             let table = &self.target.table;
-            let pinned =
-                pinned.downcast_ref::<PinnedTable>().filter(|it| it.table().id == table.id);
+            let pinned = pinned
+                .downcast_ref::<PinnedTable>()
+                .filter(|it| it.table().version() == table.version());
             let pinned =
                 pinned.ok_or_else(|| raise(pivotwell_catalog::conflict(&table.definition.name)))?;
             let source = provider_as_source(Arc::new(pinned.with_positions(POSITION)?));
