@@ -1,16 +1,16 @@
 # A second try of undoing
 
 Someone who wrote none of it tried [time travel](time-travel.md) and the changes of columns as a user, for about twenty minutes. The program was an unoptimised
-build of `98331bcd`, with a retention of a day. The tests are in `tests/bugs/test_undoing.py`. None of the cures below has been built.
+build of `98331bcd`, with a retention of a day. The tests are in `tests/bugs/test_undoing.py`.
 
 ## Found
 
 | What | Cause | Cure |
 |---|---|---|
-| After renames and a rewriting `ALTER`, `RESTORE` puts a column's grants and views on another column. So does a column that was dropped and added again. | `changes_to_follow` matches by name when the table's id has changed. A rewrite changes that id, and keeps the columns' ids. | Match by the columns' ids. That needs the next cure. |
-| A grant on a column reads the earlier column of that name from before a `CREATE OR REPLACE`, even one that had been dropped. `RESTORE` and `UNDROP` hand it over too. | A replacement numbers its columns from the start again, so `same_columns` takes them for the same. `UNDROP` compares only names. | Go on from the replaced table's last id, and compare ids in all three places. |
-| A `COPY … FROM STDIN` of two rows fails with 40001 if its table is altered meanwhile, after 100 tries in about a minute. | Each try compares the table with the version at which the upload began. | Keep the upload's columns by id. At least, do not try again. |
-| Beside `ADD COLUMN` an `UPDATE` can crash its process, and beside `DROP COLUMN` it can fail with 42703. Together that was 8 of 226. | `with_old_rows` compares the tables' ids, and names the newer columns by their older positions. | Compare `version()`. |
+| After renames and a rewriting `ALTER`, `RESTORE` puts a column's grants and views on another column. So does a column that was dropped and added again. | `changes_to_follow` matches by name when the table's id has changed. A rewrite changes that id, and keeps the columns' ids. | It matches by the columns' ids within a [lineage](time-travel.md#restoring). |
+| A grant on a column reads the earlier column of that name from before a `CREATE OR REPLACE`, even one that had been dropped. `RESTORE` and `UNDROP` hand it over too. | A replacement numbers its columns from the start again, so `same_columns` takes them for the same. `UNDROP` compares only names. | A replacement begins a new lineage, and no grant on a column crosses from one to another. |
+| A `COPY … FROM STDIN` of two rows fails with 40001 if its table is altered meanwhile, after 100 tries in about a minute. | Each try compares the table with the version at which the upload began. | It now fails at once. To succeed, it would have to keep the upload's columns by id, which is not built. |
+| Beside `ADD COLUMN` an `UPDATE` can crash its process, and beside `DROP COLUMN` it can fail with 42703. Together that was 8 of 226. | `with_old_rows` compares the tables' ids, and names the newer columns by their older positions. | It compares `version()`. |
 
 The last looked as if it could write values into the wrong columns, when one statement drops a column and adds another. In about 780 updates beside such
 statements it never did: the versions are compared again after planning. The `COPY` was first taken for an endless loop, since four of them ran in a row.

@@ -24,7 +24,6 @@ def then(ann, ben) -> str:
     return f"'{ann('SELECT now()')[0][0]}'"
 
 
-@known_issue("a restore past a rewrite moves grants by name", fails_with="DID NOT RAISE")
 def test_a_restore_keeps_a_grant_on_its_own_column(ann, ben, then):
     ann(f"GRANT SELECT (label) ON t TO {ben}; {SHIFT}")
     ann(f"RESTORE TABLE t TO TIMESTAMP {then}")
@@ -32,14 +31,12 @@ def test_a_restore_keeps_a_grant_on_its_own_column(ann, ben, then):
     assert ben(f"SELECT label FROM {ann}.t") == [("open",)]
 
 
-@known_issue("a restore past a rewrite moves views by name", fails_with="'secret'.* == .*'open'")
 def test_a_restore_keeps_a_view_on_its_own_column(ann, then):
     ann(f"CREATE VIEW v AS SELECT label FROM t; {SHIFT}")
     ann(f"RESTORE TABLE t TO TIMESTAMP {then}")
     assert ann("SELECT * FROM v") == [("open",)]
 
 
-@known_issue("a replacement's columns pass for the replaced ones", fails_with="DID NOT RAISE")
 def test_a_grant_on_a_column_does_not_reach_past_a_replacement(ann, ben, then):
     ann("ALTER TABLE t DROP note")
     ann("CREATE OR REPLACE TABLE t AS SELECT id, label, 'masked' AS note FROM t")
@@ -47,7 +44,6 @@ def test_a_grant_on_a_column_does_not_reach_past_a_replacement(ann, ben, then):
     assert ben.refusal(f"SELECT note FROM {ann}.t FOR SYSTEM_TIME AS OF {then}") == DENIED
 
 
-@known_issue("today's grant passes to an earlier column of its name", fails_with="DID NOT RAISE")
 @pytest.mark.parametrize(
     "undo", ["RESTORE TABLE t TO TIMESTAMP {}", "ALTER TABLE t RENAME TO u; UNDROP TABLE t"]
 )
@@ -59,7 +55,7 @@ def test_nor_does_it_when_the_replacement_is_undone(boss, ann, ben, then, undo):
     assert ben.refusal(f"SELECT note FROM {ann}.t") == DENIED
 
 
-@known_issue("a COPY tries 100 times with the former columns", fails_with="57014|40001")
+@known_issue("a COPY is bound to the former columns", fails_with="40001|changed during the COPY")
 def test_a_small_copy_outlasts_a_new_column(ann, log_in):
     loader = log_in(ann)
     ann("CREATE TABLE t (id INT)")
@@ -70,11 +66,6 @@ def test_a_small_copy_outlasts_a_new_column(ann, log_in):
     assert ann("SELECT * FROM t") == [(1, None)]
 
 
-@known_issue(
-    "an UPDATE is planned with two versions of its table's columns",
-    fails_with="crashed its process|__old",
-    strict=False,
-)
 def test_an_update_outlasts_changes_of_other_columns(ann, log_in):
     ann("CREATE TABLE t (id INT, n INT, a INT DEFAULT 1, b INT DEFAULT 2, c INT DEFAULT 3)")
     ann("INSERT INTO t (id, n) SELECT generate_series(0, 2), 0")
