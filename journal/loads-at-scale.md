@@ -28,7 +28,7 @@ Each range of a sort called every holder. With 1% of a table that is millions of
 | **Two levels of ranges** | Chosen. A relay merges a wide range from about √W holders, and a task calls one relay of each group. It serves every wide sort of small blocks. |
 
 So a stripe that two ranges share still has two files of strays, and a file is written where its range was sorted and then copied to its holders. On a thousand simulated workers a range calls
-32 relays in place of 1,000 holders. It has not been timed on separate machines, so the price of a call, 256 KiB, is a guess from the earlier run.
+32 relays in place of 1,000 holders. The price of a call, 256 KiB, is a guess from the earlier run. [On 240 machines](packs-and-holders-on-separate-machines.md) the sorts gained about a tenth.
 
 ## Open
 

@@ -70,7 +70,7 @@ Commit `c7f93dc8` on one-core machines, one run each, with every answer right. T
 
 No holder was called slow, and there was no detour. The three routes tie, and the fetches mostly waited: 90% of workers had made their packs after 0.15 s, and the last after 7 s.
 By reading, a stage with a long backlog had one more place on each worker than a stage at its end, so later relays kept the last packs out. A worker's later fetches also waited behind the one that lacked a pack.
-All relays now have the same places, and a fetch that is ready goes first. Neither has run on machines. The two stages that filter a hot bucket by key are not relays and have no such place.
+All relays now have the same places, and a fetch that is ready goes first. [A second run](packs-and-holders-on-separate-machines.md) still had a late pack. The two stages that filter a hot bucket by key are not relays and have no such place.
 
 ## What went wrong
 
