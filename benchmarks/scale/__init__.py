@@ -18,6 +18,8 @@ the others. Each ends by printing where its time went, which is also kept in a `
     unordered_joins  two of them on keys that lie in no order, so that they must be shuffled
     misled_unordered_joins  the same with false statistics
     routes         the first of those, with each `shuffle_route` forced
+    all_joins      all thirty freight joins, with true statistics
+    misled_all_joins  the same with false statistics, checked against those answers
     lookups        one parcel in three tables, alone and then from 128 clients for all its time
     wrong_way      a side that the catalog puts at 10 MB is tens of GB; keys in order, and in none
     reverse        a billion rows are expected, and fifty found
@@ -38,6 +40,6 @@ over half a second and has no totals is checked only against its own run alone. 
 --totals, or the machines work them out, if TOTALS_PROGRAM names the example `totals` on each.
 
 A step that needs true statistics after a lie analyzes its tables again, so put `joins`,
-`unordered_joins`, `times_alone` and `extract` first. `python -m benchmarks.scale.report` judges the
-results.
+`unordered_joins`, `all_joins`, `times_alone` and `extract` first.
+`python -m benchmarks.scale.report` judges the results.
 """

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from benchmarks import scale
-from benchmarks.scale import peak_hour, steps, time_table
+from benchmarks.scale import all_joins, peak_hour, steps, time_table
 from benchmarks.scale.lookups import lookups
 from benchmarks.scale.trial import Trial
 from harness.statistics import LIES
@@ -28,6 +28,8 @@ _STEPS = {
         (lookups, 10),
         (steps.misled_joins, 240),
         (steps.misled_unordered_joins, 300),
+        (all_joins.all_joins, 420),
+        (all_joins.misled_all_joins, 420),
         (steps.routes, 180),
         (steps.lost_machine, 180),
         (steps.wrong_way, 300),

@@ -4,6 +4,7 @@ import math
 import statistics
 from collections.abc import Callable, Iterator
 
+from benchmarks.scale import all_joins
 from benchmarks.scale.steps import JOINS, UNORDERED_JOINS
 from benchmarks.scale.time_table import Line, limit
 
@@ -11,6 +12,7 @@ from benchmarks.scale.time_table import Line, limit
 Row = tuple[str, str, str, str]
 
 UNORDERED = tuple(f"unordered {name}" for name in UNORDERED_JOINS)
+ALL_JOINS = tuple(f"all {name}" for name in all_joins.NAMES)
 MISJUDGED = ("wrong_way", "unordered wrong_way", "reverse")
 _CALM_STEPS = ("joins", "misled_joins", "unordered_joins", "misled_unordered_joins")
 _THRASH_RUNS = 6
@@ -22,6 +24,11 @@ def seconds(lines: list[Line], query: str, truthful: bool) -> float:
     runs = [it for it in runs if (it["variant"] == "true") == truthful]
     times = [float(it["seconds"]) if it["outcome"] == "right" else math.inf for it in runs]
     return statistics.median(times) if times else math.nan
+
+
+def regret(lines: list[Line], query: str) -> float:
+    true, false = seconds(lines, query, True), seconds(lines, query, False)
+    return math.inf if math.inf in (true, false) else false / true
 
 
 def total(lines: list[Line], queries: tuple[str, ...], truthful: bool) -> float:
@@ -82,10 +89,13 @@ def _joins(small: list[Line], large: list[Line]) -> Iterator[Row]:
         what = f"{run['query']}, {run['variant']}: {took:.1f} s over a limit of {least:.1f}"
         yield _judge(what, took / least, "at most", 2, "{:.1f}")
     for query in (*JOINS, *UNORDERED, *MISJUDGED):
-        true, false = seconds(large, query, True), seconds(large, query, False)
-        regret = math.inf if math.inf in (true, false) else false / true
         aim = 1.5 if query in MISJUDGED else 1.3
-        yield _judge(f"Regret of {query}", regret, "at most", aim, "{:.2f}")
+        yield _judge(f"Regret of {query}", regret(large, query), "at most", aim, "{:.2f}")
+    regrets = [(regret(large, it), it) for it in ALL_JOINS]
+    known = [it for it in regrets if not math.isnan(it[0])]
+    worst, query = max(known, default=(math.nan, "none"))
+    what = f"Worst regret of {len(known)} of the {len(regrets)} freight joins, in {query}"
+    yield _judge(what, worst, "at most", 1.3, "{:.2f}")
 
 
 def _calm_work(small: list[Line], large: list[Line]) -> Iterator[Row]:
@@ -170,7 +180,8 @@ def _traffic(lines: list[Line]) -> Iterator[Row]:
 
 def _promises(lines: list[Line]) -> Iterator[Row]:
     outcomes, traffic = [it["outcome"] for it in _runs(lines)], _having(lines, "errors")
-    count = len(outcomes) + sum(it.get("queries", 0) for it in traffic)
+    unchecked = sum(it.get("is_checked") is False for it in _runs(lines))
+    count = len(outcomes) - unchecked + sum(it.get("queries", 0) for it in traffic)
     wrong = sum(it.get("wrong", 0) for it in traffic)
     errors = sum(it["errors"] for it in traffic) - wrong + outcomes.count("failed")
     yield _judge(f"Wrong answers, of {count}", wrong + outcomes.count("wrong"), "at most", 0)

@@ -12,7 +12,7 @@ from matplotlib.figure import Figure
 from tabulate import tabulate
 
 from benchmarks.scale import aims, time_table
-from benchmarks.scale.aims import MISJUDGED, UNORDERED, seconds
+from benchmarks.scale.aims import ALL_JOINS, MISJUDGED, UNORDERED, seconds
 from benchmarks.scale.steps import JOINS
 
 #: The least efficiency that each size of cluster should keep.
@@ -21,7 +21,7 @@ _TARGETS = {240: 0.7, 1000: 0.7}
 
 def table(sizes: dict[int, list[dict]]) -> str:
     rows = []
-    for query in (*JOINS, *UNORDERED, *MISJUDGED):
+    for query in (*JOINS, *UNORDERED, *MISJUDGED, *ALL_JOINS):
         times = [(seconds(it, query, True), seconds(it, query, False)) for it in sizes.values()]
         rows.append([query, *(cell(*each) for each in times)])
     for title, queries in (("efficiency", JOINS), ("efficiency in no order", UNORDERED)):

@@ -52,7 +52,7 @@ _LIMITS = {
 _SHARE_BEFORE_THE_LOSS = 0.75
 _BALANCED_SHARE = 0.75
 _NUMBERS_PER_WORKER = 10_000_000
-_BLIND = {"file_statistics": "off"}
+BLIND = {"file_statistics": "off"}
 _STRATEGY_PIVOTS = ("broadcast_to_shuffle", "shuffle_to_broadcast")
 #: It takes under a second, and one run says little.
 _REPEATS_OF_REVERSE = 5
@@ -94,7 +94,7 @@ def load(trial: Trial) -> None:
     arguments = f"{trial.scale:g}, {trial.options.seed}"
     if trial.options.disorder:
         arguments += f", {trial.options.disorder}"
-    made = {name: f"freight('{name}', {arguments})" for name in TABLES}
+    made = {name: f"freight('{name}', {arguments})" for name in (*TABLES, "documents")}
     every = trial.scale * 400
     made["watched"] = f"{made['claims']} WHERE claim_id % {every:.0f} = 0"
     for name, source in made.items():
@@ -174,7 +174,7 @@ def routes(trial: Trial) -> None:
     name = UNORDERED_JOINS[0]
     query = _unordered(name), answers(trial)[name], _LIMITS[f"unordered {name}"]
     for _, route in itertools.product(range(trial.options.repeats), ("direct", "fetch", "grid")):
-        trial.run("unordered route", route, *query, shuffle_route=route, **_BLIND)
+        trial.run("unordered route", route, *query, shuffle_route=route, **BLIND)
 
 
 def mislead(trial: Trial) -> str:
@@ -186,13 +186,13 @@ def mislead(trial: Trial) -> str:
 def _run_unordered_joins(trial: Trial, variant: str, expected: dict[str, Expected]) -> None:
     for _, name in itertools.product(range(trial.options.repeats), UNORDERED_JOINS):
         limit = _LIMITS[f"unordered {name}"]
-        trial.run(f"unordered {name}", variant, _unordered(name), expected[name], limit, **_BLIND)
+        trial.run(f"unordered {name}", variant, _unordered(name), expected[name], limit, **BLIND)
 
 
 def _run_joins(trial: Trial, variant: str, expected: dict[str, Expected]) -> None:
     for _, name in itertools.product(range(trial.options.repeats), JOINS):
         limit = _LIMITS[name]
-        trial.run(name, variant, freight(name), expected[name], limit, **_BLIND)
+        trial.run(name, variant, freight(name), expected[name], limit, **BLIND)
 
 
 def answers(trial: Trial) -> dict[str, Expected]:
@@ -203,12 +203,12 @@ def lost_machine(trial: Trial) -> None:
     """Runs a shuffled join calmly, and again so that --loss-at comes at 75% of that time."""
     name = UNORDERED_JOINS[0]
     query = _unordered(name), answers(trial)[name], _LIMITS[f"unordered {name}"]
-    calm = trial.run("lost_machine", "calm", *query, **_BLIND)
+    calm = trial.run("lost_machine", "calm", *query, **BLIND)
     wait = trial.options.loss_at - _SHARE_BEFORE_THE_LOSS * calm.seconds - time.time()
     if wait < 0:
         raise TimeoutError(f"--loss-at is {-wait:.0f} s too early")
     time.sleep(wait)
-    if struck := trial.run("lost_machine", "struck", *query, **_BLIND):
+    if struck := trial.run("lost_machine", "struck", *query, **BLIND):
         lost = _lost_workers(trial, struck)
         trial.failures += not lost
         trial.save(
@@ -255,10 +255,10 @@ def _misled(trial: Trial, queries: dict[str, str], repeats: int, **sizes: Size) 
         trial.tell_the_truth("invoices", *sizes)
         expected = trial.expect(*next(iter(queries.items())))
         for name, sql in queries.items():
-            trial.run(name, "true", sql, expected, **_BLIND)
+            trial.run(name, "true", sql, expected, **BLIND)
         trial.lie(sizes)
         for name, sql in queries.items():
-            trial.run(name, "false", sql, expected, **_BLIND)
+            trial.run(name, "false", sql, expected, **BLIND)
 
 
 def thrash(trial: Trial) -> None:
@@ -269,7 +269,7 @@ def thrash(trial: Trial) -> None:
         WHERE i.invoice_id % {max(8, trial.scale * 6):.0f} = 7 AND s.priority = 1 GROUP BY s.service
     """
     trial.tell_the_truth("shipments", "invoices")
-    expected, settings = trial.expect("thrash", sql), {"join_order": "written", **_BLIND}
+    expected, settings = trial.expect("thrash", sql), {"join_order": "written", **BLIND}
     sealed = trial.run("thrash", "measure", sql, expected, join_strategy="shuffle", **settings)
     # Among very many workers a broadcast may not pay. The filter is made from the same sealed side.
     size = (sealed.pivots("shuffle_to_broadcast") or sealed.pivots("runtime_filter"))[
@@ -314,7 +314,7 @@ def version_split(trial: Trial) -> None:
     queries, ends_at = extract(trial), time.monotonic() + trial.seconds
     for seed in itertools.count(trial.options.seed):
         first = ("in_place", "shuffle")[(seed - trial.options.seed) % 2]
-        forced = {"join_strategy": first, "join_order": "written", "sampling": "off", **_BLIND}
+        forced = {"join_strategy": first, "join_order": "written", "sampling": "off", **BLIND}
         for name, variant, settings in (
             ("senders", f"{first} first", forced),
             ("extract", f"chaos {seed}", {"pivot_chaos": seed}),

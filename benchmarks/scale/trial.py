@@ -176,7 +176,7 @@ class Trial:
         name: str,
         variant: str,
         sql: str,
-        expected: Expected,
+        expected: Expected | None,
         limit: float = _USUAL_LIMIT_SECONDS,
         **settings,
     ):
@@ -188,7 +188,9 @@ class Trial:
             finally:
                 figures["coordinator_seconds"] = round(self.coordinator_seconds() - spent, 2)
             figures |= self._figures(result)
-            expected.check(result.rows)
+            if expected is not None:
+                expected.check(result.rows)
+            figures["is_checked"] = expected is not None
             figures["outcome"] = _judge_the_history(result)
         except WrongAnswer as wrong:
             figures |= {"outcome": "wrong", "error": str(wrong)}
