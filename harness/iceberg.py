@@ -1,16 +1,21 @@
-"""Iceberg tables that `pyiceberg` writes, and a REST catalog that serves them for reading."""
+"""Iceberg tables that `pyiceberg` writes, and a REST catalog that serves them."""
 
 import io
 import json
 import uuid
 from pathlib import Path
-from urllib.parse import unquote
+from urllib.parse import parse_qsl, unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg import manifest
 from pyiceberg.catalog.sql import SqlCatalog
-from pyiceberg.exceptions import NoSuchTableError
+from pyiceberg.exceptions import (
+    CommitFailedException,
+    NoSuchNamespaceError,
+    NoSuchTableError,
+    TableAlreadyExistsError,
+)
 from pyiceberg.table import Table
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
 from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
@@ -18,6 +23,9 @@ from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
 from harness import s3
 
 TOKEN = "the-token-of-the-catalog"
+CREDENTIAL = "pivotwell:the-secret-of-the-catalog"
+
+_PAGE_ITEMS = 3
 
 
 class Published(s3.Server):
@@ -27,6 +35,16 @@ class Published(s3.Server):
         super().__init__(_Rest)
         self.token = TOKEN
         self.latest: dict[tuple[str, ...], str] = {}
+        #: As for a store, with `wait` for a `Retry-After` of a second.
+        self.weather: s3.Weather = lambda _: None
+        self.token_seconds = 3600
+
+    def issue(self, form: dict[str, str]) -> tuple[int, object]:
+        """OAuth's exchange of `CREDENTIAL` for a token, which ends the one before it."""
+        if f"{form.get('client_id')}:{form.get('client_secret')}" != CREDENTIAL:
+            return 401, f"{form} is not valid"
+        self.token = uuid.uuid4().hex
+        return 200, {"access_token": self.token, "expires_in": self.token_seconds}
 
     def describe(self, name: tuple[str, ...]) -> tuple[str, str]:
         """The location of a table's metadata, and its text."""
@@ -57,29 +75,70 @@ class Catalog(Published):
         table = self.tables.load_table(name)
         return table.metadata_location, table.metadata.model_dump_json()
 
+    def answer(
+        self, method: str, path: list[str], query: dict[str, str], body: bytes
+    ) -> tuple[int, object]:
+        """To a request for a `path` under `namespaces`."""
+        namespace = tuple(path[0].split("\x1f")) if path else ()
+        match method, path[1:]:
+            case "GET", [] if not path:
+                parent = tuple(filter(None, query.get("parent", "").split("\x1f")))
+                return _page("namespaces", sorted(self.tables.list_namespaces(parent)), query)
+            case "GET", ["tables"]:
+                names = sorted(self.tables.list_tables(namespace))
+                listed = [{"namespace": it[:-1], "name": it[-1]} for it in names]
+                return _page("identifiers", listed, query)
+        return 400, "no such endpoint"
+
 
 class _Rest(s3.Handler):
     server: Published
 
-    def do_GET(self) -> None:
-        status, answer = self._look_up()
+    def serve(self) -> None:
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        fault = self.server.weather(s3.Request(self.command, self.path))
+        self.close_connection = fault in ("drop", "lose")
+        if fault in ("wait", "throttle"):
+            return self.reply(429, b"{}", [("Retry-After", "1")] * (fault == "wait"))
+        if fault in ("error", "deny"):
+            return self.reply(500 if fault == "error" else 403, b"{}")
+        if fault == "drop":
+            return None
+        try:
+            status, answer = self._answer(body)
+        except (NoSuchTableError, NoSuchNamespaceError):
+            status, answer = 404, "no such table or namespace"
+        except (CommitFailedException, TableAlreadyExistsError) as conflict:
+            status, answer = 409, str(conflict)
         if status != 200:
             answer = {"error": {"message": answer, "type": "Exception", "code": status}}
-        self.reply(status, json.dumps(answer).encode(), [("Content-Type", "application/json")])
+        if fault != "lose":
+            self.reply(status, json.dumps(answer).encode(), [("Content-Type", "application/json")])
 
-    def _look_up(self) -> tuple[int, object]:
+    do_GET = do_POST = do_DELETE = serve
+
+    def _answer(self, body: bytes) -> tuple[int, object]:
+        path, _, query = self.path.partition("?")
+        parts = [unquote(it) for it in path.split("/")[1:]]
+        if parts == ["v1", "oauth", "tokens"]:
+            return self.server.issue(dict(parse_qsl(body.decode())))
         if (shown := self.headers["Authorization"]) != f"Bearer {self.server.token}":
             return 401, f"{shown} is not valid"
-        match unquote(self.path.partition("?")[0]).split("/")[1:]:
-            case ["v1", "config"]:
+        match self.command, parts:
+            case "GET", ["v1", "config"]:
                 return 200, {"defaults": {}, "overrides": {"prefix": "main"}}
-            case ["v1", "main", "namespaces", namespace, "tables", name]:
-                try:
-                    location, text = self.server.describe((*namespace.split("\x1f"), name))
-                except NoSuchTableError:
-                    return 404, "no such table"
+            case "GET", ["v1", "main", "namespaces", namespace, "tables", name]:
+                location, text = self.server.describe((*namespace.split("\x1f"), name))
                 return 200, {"metadata-location": location, "metadata": json.loads(text)}
+            case method, ["v1", "main", "namespaces", *rest] if isinstance(self.server, Catalog):
+                return self.server.answer(method, rest, dict(parse_qsl(query)), body)
         return 400, "no such endpoint"
+
+
+def _page(key: str, items: list[object], query: dict[str, str]) -> tuple[int, object]:
+    start = int(query.get("pageToken", 0))
+    end = start + _PAGE_ITEMS
+    return 200, {key: items[start:end], "next-page-token": str(end) if end < len(items) else None}
 
 
 class _DeleteManifestWriter(manifest.ManifestWriterV2):

@@ -26,6 +26,7 @@ RUNS = [
     ["tests.checker.writes.keys"],
     ["tests.checker.writes.changes"],
     ["tests.checker.writes.loads"],
+    ["tests.checker.writes.new_files"],
     ["tests.checker.writes.transactions"],
     ["tests.checker.writes.upkeep"],
     ["tests.checker.writes.upkeep", "--catalog", "postgres"],

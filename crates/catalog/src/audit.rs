@@ -292,6 +292,9 @@ fn of_directory(change: &DirectoryChange) -> Vec<Event> {
         }
         ReassignOwned { from, to } => ("REASSIGN OWNED", from.clone(), Some(format!("TO {to}"))),
         RevokeAllFrom(role) => ("DROP OWNED", role.clone(), None),
+        Attach(catalog) => ("ATTACH", catalog.name.clone(), Some(catalog.location.clone())),
+        Detach(name) => ("DETACH", name.clone(), None),
+        SetNamespace { .. } => return Vec::new(),
         Materialize { table, query } => {
             ("CREATE MATERIALIZED VIEW", table.to_string(), Some(format!("AS {query}")))
         }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_snapshot::{FileEntry, RowsByFile, TableSnapshot, UNCOMMITTED, WrittenFile};
 
+use crate::loaded_files::{FileLoad, LoadHistory, Loads};
 use crate::tables::{replaced, undefined};
 use crate::uncommitted::WriteRead;
 use crate::{
@@ -35,8 +36,9 @@ pub struct Contents {
     just_made: Option<i64>,
     /// What the author of the edits at hand should be told.
     pub(crate) warning: Option<Error>,
-    /// What the edits add to stored tables. This and the next are by the table's id.
+    /// What the edits add to stored tables. This and the next two are by the table's id.
     pub(crate) written: BTreeMap<i64, Written>,
+    pub(crate) loads: BTreeMap<i64, Loads>,
     pub(crate) auto_analyze: BTreeMap<i64, bool>,
     /// `None` stands for the cluster's default.
     pub(crate) retention: BTreeMap<RelationId, Option<Duration>>,
@@ -156,6 +158,16 @@ pub(crate) enum Edit {
         /// What its statement needs, on some column at least.
         privileges: Vec<Privilege>,
         grow: Revise,
+    },
+    /// It follows the `Append` of the files' rows.
+    Load {
+        table: i64,
+        load: Arc<FileLoad>,
+    },
+    /// It follows the `Refill` that has made the table.
+    InheritLoads {
+        table: i64,
+        from: LoadHistory,
     },
     /// An `Append` follows it, which checks its author's rights and that the table is still there.
     Delete {
@@ -356,6 +368,7 @@ impl Contents {
             just_made,
             warning,
             written,
+            loads: BTreeMap::new(),
             auto_analyze,
             retention,
         }
@@ -399,7 +412,7 @@ impl Contents {
             Edit::Append { table, privileges, .. } => {
                 privileges.iter().try_for_each(|it| on(table, Need::OnSomeColumn(*it)))
             }
-            Edit::Delete { .. } => Ok(()),
+            Edit::Delete { .. } | Edit::Load { .. } | Edit::InheritLoads { .. } => Ok(()),
             Edit::Revise { table, .. }
             | Edit::Alter { table, .. }
             | Edit::Retention { table, .. } => on(table, Need::Ownership),
@@ -452,6 +465,7 @@ impl Contents {
             Edit::CreateTable { table, layout, replace } => {
                 let (name, kind) = (table.definition.full_name(), RelationKind::Table(table.id));
                 self.directory_mut().create_relation(who, &name, kind, *replace)?;
+                self.directory.check_belongs(&table.definition)?;
                 self.add_table(table, layout.as_ref());
             }
             Edit::Refill { old, table, layout, reason } => {
@@ -462,6 +476,11 @@ impl Contents {
                     reason.need(),
                     table.id,
                 )?;
+                let loads = self.loads.remove(&old.0).unwrap_or_default();
+                if *reason == Refill::Alter {
+                    let inherited = loads.inherited.or(Some(LoadHistory::latest(old.0)));
+                    self.loads.insert(table.id, Loads { inherited, ..loads });
+                }
                 self.add_table(table, Some(layout));
             }
             Edit::DropTable { name, if_exists } => {
@@ -482,6 +501,15 @@ impl Contents {
                 written.files.extend_from_slice(files);
                 written.changes_rows |= !files.is_empty();
                 written.note_files_of(files.first().map(|_| table.layout_version));
+            }
+            Edit::Load { table, .. } if !self.written.contains_key(table) => {
+                return Err(conflict("the table of this COPY"));
+            }
+            Edit::Load { table, load } => {
+                self.loads.entry(*table).or_default().own.push(load.clone())
+            }
+            Edit::InheritLoads { table, from } => {
+                self.loads.entry(*table).or_default().inherited = Some(*from);
             }
             Edit::Relocate { table, rows } => {
                 let written = self.written.entry(*table).or_default();
@@ -504,6 +532,7 @@ impl Contents {
                 }
                 let name = table.definition.full_name();
                 self.directory_mut().undrop(who, &name, &dropped.entry, table.id)?;
+                self.directory.check_belongs(&table.definition)?;
                 Arc::make_mut(&mut self.tables).insert(name.to_string(), table.clone());
                 self.written.entry(table.id).or_default().undropped = Some(dropped.clone());
             }
@@ -621,6 +650,7 @@ impl Contents {
         let Some(id) = self.tables.get(name).map(|table| table.id) else { return false };
         Arc::make_mut(&mut self.tables).remove(name);
         self.written.remove(&id);
+        self.loads.remove(&id);
         true
     }
 

@@ -12,9 +12,11 @@
 //! | [`changes`] | Creates, renames, hands over and drops                 |
 //! | [`former`]  | Puts a dropped table back                              |
 //! | [`grants`]  | `GRANT` and `REVOKE`                                   |
+//! | [`attached`] | Iceberg catalogs whose namespaces are schemas         |
 //! | [`store`]   | Its rows in the database                               |
 
 mod acl;
+mod attached;
 mod changes;
 mod former;
 mod grants;
@@ -30,6 +32,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use self::acl::{Acl, Grant, Privilege};
+pub use self::attached::{AttachedCatalog, Namespace};
 pub use self::changes::{DirectoryChange, Object};
 pub(crate) use self::former::FormerEntry;
 pub use self::grants::{GrantAction, GrantChange};
@@ -59,6 +62,7 @@ pub struct Directory {
     relations: BTreeMap<RelationId, Arc<RelationEntry>>,
     /// Only the roles that have members or default privileges.
     roles: BTreeMap<RoleId, RoleEntry>,
+    catalogs: BTreeMap<i64, AttachedCatalog>,
     schema_ids: BTreeMap<String, SchemaId>,
     relation_ids: BTreeMap<(SchemaId, String), RelationId>,
 }
@@ -72,6 +76,8 @@ pub struct SchemaEntry {
     pub comment: Option<String>,
     /// By their creator, the grants that new relations in this schema get.
     defaults: BTreeMap<RoleId, Acl>,
+    #[serde(default)]
+    namespace: Option<Namespace>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

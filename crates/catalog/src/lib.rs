@@ -23,6 +23,7 @@ mod journals;
 mod late_commits;
 mod lease;
 mod listings;
+mod loaded_files;
 mod manifests;
 mod migrations;
 mod ownership;
@@ -65,16 +66,17 @@ pub use database::address::has_password;
 pub use database::{PATIENCE, Period, hurry_this_thread, missing_commit, unproven};
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use directory::{
-    Acl, Actor, Directory, DirectoryChange, DirectoryUpdate, Grant, GrantAction, GrantChange,
-    Index, MapUpdate, Need, Object, Principal, Privilege, QualifiedName, RelationEntry, RelationId,
-    RelationKind, RoleId, SchemaEntry, SchemaId, TEMPORARY_ALIAS, ViewLinks, WrittenName,
-    is_temporary,
+    Acl, Actor, AttachedCatalog, Directory, DirectoryChange, DirectoryUpdate, Grant, GrantAction,
+    GrantChange, Index, MapUpdate, Namespace, Need, Object, Principal, Privilege, QualifiedName,
+    RelationEntry, RelationId, RelationKind, RoleId, SchemaEntry, SchemaId, TEMPORARY_ALIAS,
+    ViewLinks, WrittenName, is_temporary,
 };
 pub use gateway_sessions::{CommitStatus, SessionCommit, SessionTerm};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
 };
 pub use home::Doubt;
+pub use loaded_files::{FileVersions, LoadHistory};
 pub use manifests::{
     Alterations, Altered, AsOf, Change, Check, Checked, Clustering, ColumnRule, Constraints,
     Conversions, DroppedTable, Fields, Layout, LocatedRows, Manifest, ManifestStore, Manifests,

@@ -69,6 +69,7 @@ const MIGRATIONS: &[Migration] = &[
     migration!("deletions"),
     migration!("gateway-sessions"),
     migration!("table-versions"),
+    migration!("loaded-files"),
 ];
 
 /// Rises with every change of the layout.

@@ -146,6 +146,7 @@ fn add_manifests(db: &Transaction, since: u64, out: &mut FrameWriter) -> Result<
         })?;
         let changed = "table_id = $1 AND changed > $2";
         add_rows(db, "stored_files", changed, &values![table, since], out)?;
+        add_rows(db, "loaded_files", changed, &values![table, since], out)?;
         let forgotten = "DELETE FROM table_versions WHERE table_id = $1
             AND ended < (SELECT coalesce(oldest_ended, changed + 1) FROM stored_tables WHERE id = $1)";
         out.push((forgotten.into(), vec![values![table].into()]))?;

@@ -158,6 +158,20 @@ impl Catalog {
         self.edit([create]).map(|()| table)
     }
 
+    /// Creates many external tables in one step. None replaces another.
+    pub fn create_tables(&self, tables: Vec<(TableDefinition, Statistics)>) -> Result<()> {
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let count = tables.len() as u64;
+        let last =
+            repeated(|| self.database().write(Durability::Soon, |db| db.advance(VERSION, count)))?;
+        self.edit(tables.into_iter().zip(last + 1 - count..).map(|((definition, first), id)| {
+            let table = Arc::new(Table::new(id as i64, definition, first));
+            Edit::CreateTable { table, layout: None, replace: false }
+        }))
+    }
+
     /// Its id is taken for good, whether or not it is ever committed.
     pub(crate) fn new_table(
         &self,

@@ -78,12 +78,13 @@ async fn attempt(deed: &str, work: impl FnOnce() -> Result<()> + Send + 'static)
     }
 }
 
-/// Starts the compaction of small files, the retention of versions, the automatic `ANALYZE`, the removal of temporary tables and
-/// the maintenance of the audit log.
+/// Starts the compaction of small files, the retention of versions, the automatic `ANALYZE`, the removal of temporary tables,
+/// the refreshing of attached catalogs and the maintenance of the audit log.
 pub fn start_table_maintenance(engine: &Arc<Engine>, tables: Tables) {
     tokio::spawn(engine.clone().compact_files());
     tokio::spawn(engine.clone().forget_versions());
     tokio::spawn(engine.clone().sweep_temporary_schemas());
+    tokio::spawn(engine.clone().refresh_attached_catalogs());
     tokio::spawn(maintain_audit_log(engine.catalog().clone()));
     tokio::spawn(auto_analyze::run(engine.clone(), tables));
 }

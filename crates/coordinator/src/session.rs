@@ -70,7 +70,7 @@ pub use answer::{Answer, Position, RestoredReaders, SavedAnswer, unread};
 pub use apart::{Relation, ReturnedCheck};
 pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
 use commands::maintenance::{self, INCOMPLETE_TABLES};
-use commands::{cancel, create_view, definitions, export, prepare, vacuum};
+use commands::{attach, cancel, create_view, definitions, export, prepare, vacuum};
 use context::{Client, Context};
 use cursors::Cursor;
 use ddl::Ddl;
@@ -532,12 +532,13 @@ impl Session {
                 return done(tag, vec![Release::Answers(name)]);
             }
             Command::Write { .. }
-            | Command::Load(_)
             | Command::AlterColumns
             | Command::Fill(_)
             | Command::Restore(_) => {
                 return self.write(statement, parameters).await.map(Outcome::Done);
             }
+            Command::Load(load) => return self.load(statement, *load).await.map(Outcome::Done),
+            Command::Attach(it) => return attach::run(&context, *it).await.map(Outcome::Done),
             Command::Cancel(query) => cancel::run(&context, query).await?,
 
             Command::Export(export) => {

@@ -8,6 +8,7 @@
 //!   second condition, and so does an external table for its columns that are not text.
 //! - Lines end in `\n` or `\r\n`, or all of them in `\r`.
 
+mod bad_rows;
 mod decode;
 mod delimiters;
 mod encode;
@@ -30,6 +31,7 @@ use futures::stream::FuturesOrdered;
 use memchr::{memchr, memchr_iter, memchr2, memrchr};
 use pivotwell_protocol::{Csv, Error, Failure, File, SqlState};
 
+pub use self::bad_rows::{RowDecoder, report_columns};
 pub use self::decode::{Decoder, for_each_field, is_blank, names_in, places_in};
 pub use self::delimiters::OtherDelimiters;
 pub use self::encode::{Print, encode_header, encode_rows};

@@ -94,7 +94,7 @@ use self::row_group::{Progress, RowGroupScan};
 pub use self::rules::Rules;
 use self::staged::StagedScan;
 use self::text::Text;
-use crate::csv::Decoder;
+use crate::csv::RowDecoder;
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_runtime::exec::{Batches, Exec};
 use pivotwell_runtime::failure::raise;
@@ -240,9 +240,8 @@ impl Cursor {
                 Input::Files(Box::new(ahead), decoders.clone())
             }
             Source::Csv { files, csv, columns, positions, cast } => {
-                let decoder = Decoder::new(csv.clone(), columns, positions, *cast)
-                    .map_err(files::fail)?
-                    .using(used);
+                let decoder =
+                    RowDecoder::new(csv, columns, positions, *cast, used).map_err(files::fail)?;
                 let (files, csv) = (files.clone(), csv.clone());
                 Input::Text(Box::new(Text { files, csv, decoder, pieces, reading: None }))
             }

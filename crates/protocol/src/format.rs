@@ -53,6 +53,18 @@ pub struct Csv {
     pub time_zone: String,
     /// Set if each line is an object of JSON. Nothing is then quoted, or a header.
     pub json: Option<JsonLines>,
+    /// Only a load sets it.
+    pub bad_rows: BadRows,
+}
+
+/// What a scan does with a record that does not fit its columns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum BadRows {
+    #[default]
+    Fail,
+    Skip,
+    /// It yields only those records, in columns that follow the table's.
+    Report,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +90,7 @@ impl Default for Csv {
             day_first: false,
             time_zone: String::new(),
             json: None,
+            bad_rows: BadRows::Fail,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! shows the [`Identity`] in the statement's configuration only what they may see, and fails without one.
 
 mod filter;
+mod lake;
 mod profiles;
 mod rights;
 mod rows;
@@ -144,6 +145,8 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("grants", Kind::Grants, rights::grant_rows(&[])?),
         ("audit", Kind::Audit, rights::audit_rows(&[])?),
         ("user_settings", Kind::UserSettings, rows::user_settings(&[])?),
+        ("catalogs", Kind::Catalogs, lake::catalog_rows(&[])?),
+        ("loaded_files", Kind::LoadedFiles, lake::loaded_file_rows(&[])?),
         ("tables", Kind::Tables, rows::tables(&[])?),
         ("table_statistics", Kind::TableStatistics, rows::table_statistics(&[])?),
     ];
@@ -171,6 +174,8 @@ enum Kind {
     Grants,
     Audit,
     UserSettings,
+    Catalogs,
+    LoadedFiles,
     Tables,
     TableStatistics,
 }
@@ -214,6 +219,11 @@ impl SystemTable {
                 tokio::task::spawn_blocking(move || {
                     Ok(vec![rights::audit(&catalog, filter.ids, &reader)?])
                 })
+            }
+            kind @ (Kind::Catalogs | Kind::LoadedFiles) => {
+                let rows = if kind == Kind::Catalogs { lake::catalogs } else { lake::loaded_files };
+                let reader = reader()?;
+                tokio::task::spawn_blocking(move || Ok(vec![rows(&catalog, &reader)?]))
             }
             kind @ (Kind::Users | Kind::Grants | Kind::UserSettings) => {
                 let reader = reader()?;

@@ -71,12 +71,13 @@ pub use clustering::with_former_position;
 pub use creation::{Creation, Source};
 pub use ddl::{name_of_parts, written_name};
 pub use export::{Outlet, Staging};
+pub use iceberg::CatalogListing;
 pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
-pub use load::ForcedColumns;
+pub use load::{ChangedFiles, ChosenFiles, ForcedColumns};
 pub use modification::{Modification, Modifying, Verb};
-pub use options::{Options, extension};
+pub use options::{Options, extension, switch};
 pub use past::{read_retention, same_columns};
 pub use pinned::PinnedTable;
 pub(crate) use refusals::Refusals;
@@ -97,6 +98,7 @@ struct Shared {
     /// For decoding expressions that must call nothing.
     no_functions: Arc<TaskContext>,
     places: Arc<Places>,
+    rest_catalogs: Arc<iceberg::RestCatalogs>,
     growth: Arc<growth::Growth>,
     other_schemas: Arc<RwLock<BTreeMap<String, Arc<dyn SchemaProvider>>>>,
     stored: Arc<OnceLock<Arc<dyn StoredFiles>>>,
@@ -113,12 +115,14 @@ impl Tables {
     pub fn new(catalog: Catalog, base: SessionState, allow_paths: &[PathBuf]) -> Result<Self> {
         let (base, other_schemas) = (with_generator(base), Arc::default());
         let places = Arc::new(Places::new(allow_paths)?);
+        iceberg::reserve_token_file();
         Ok(Self(Arc::new(Shared {
             growth: Arc::new(growth::Growth::new(catalog.clone())),
             catalog,
             base: Arc::new(base),
             no_functions: Arc::default(),
             places,
+            rest_catalogs: Arc::default(),
             other_schemas,
             stored: Arc::default(),
             notes: Arc::default(),
@@ -255,7 +259,8 @@ impl Tables {
 
     fn lister_with(&self, remembered: Arc<Remembered>) -> Lister {
         let (places, growth) = (self.0.places.clone(), self.0.growth.clone());
-        Lister { places, growth, remembered, tallies: Arc::default() }
+        let (rest_catalogs, tallies) = (self.0.rest_catalogs.clone(), Arc::default());
+        Lister { places, growth, remembered, tallies, rest_catalogs, chosen: None }
     }
 
     pub(crate) fn downgrade(&self) -> WeakTables {

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::names::{BUILT_IN_SCHEMAS, PUBLIC_SCHEMA};
 use super::rights::denied;
 use super::{
-    Acl, Directory, GrantAction, GrantChange, Index, Need, Principal, Privilege, QualifiedName,
-    Reference, RelationEntry, RelationId, RelationKind, RoleId, SchemaEntry, SchemaId, ViewLinks,
-    is_temporary,
+    Acl, AttachedCatalog, Directory, GrantAction, GrantChange, Index, Namespace, Need, Principal,
+    Privilege, QualifiedName, Reference, RelationEntry, RelationId, RelationKind, RoleId,
+    SchemaEntry, SchemaId, ViewLinks, is_temporary,
 };
 use crate::{FullNames, UserChange, check_name_length};
 
@@ -107,6 +107,13 @@ pub enum DirectoryChange {
     },
     /// Drops the grants on a table's columns, since others take their place.
     ForgetColumnGrants(QualifiedName),
+    Attach(AttachedCatalog),
+    Detach(String),
+    /// Makes the schema stand for a namespace, or an ordinary one again.
+    SetNamespace {
+        schema: String,
+        namespace: Option<Namespace>,
+    },
 }
 
 impl DirectoryChange {
@@ -221,6 +228,9 @@ impl Directory {
                     (None, text) => entry.comment = text,
                 }
             }
+            Attach(catalog) => self.attach(who, catalog)?,
+            Detach(name) => self.detach(who, name)?,
+            SetNamespace { schema, namespace } => self.set_namespace(who, schema, namespace)?,
             Grant(object, change) => return self.grant(who, object, change),
             ReassignOwned { from, to } => self.reassign(who, from, to)?,
             RevokeAllFrom(role) => {
@@ -239,15 +249,15 @@ impl Directory {
         users.version as i64
     }
 
-    fn schema_mut(&mut self, id: SchemaId) -> &mut SchemaEntry {
+    pub(super) fn schema_mut(&mut self, id: SchemaId) -> &mut SchemaEntry {
         self.schemas.get_mut(&id).expect("the id is from this directory")
     }
 
-    fn relation_mut(&mut self, id: RelationId) -> &mut RelationEntry {
+    pub(super) fn relation_mut(&mut self, id: RelationId) -> &mut RelationEntry {
         Arc::make_mut(self.relations.get_mut(&id).expect("the id is from this directory"))
     }
 
-    fn own(&self, who: &Principal, name: &QualifiedName) -> Result<&RelationEntry> {
+    pub(super) fn own(&self, who: &Principal, name: &QualifiedName) -> Result<&RelationEntry> {
         let relation = self.relation(name)?;
         self.authorize(who, relation, Need::Ownership).map(|()| relation)
     }
@@ -293,11 +303,11 @@ impl Directory {
     pub(super) fn add_schema(&mut self, id: SchemaId, name: &str, owner: RoleId) {
         let (acl, defaults) = (Acl::of_owner(owner, Privilege::OF_SCHEMAS), Default::default());
         self.schema_ids.insert(name.into(), id);
-        self.schemas
-            .insert(id, SchemaEntry { id, name: name.into(), owner, acl, comment: None, defaults });
+        let (name, comment, namespace) = (name.into(), None, None);
+        self.schemas.insert(id, SchemaEntry { id, name, owner, acl, comment, defaults, namespace });
     }
 
-    fn check_schema_name(&self, name: &str) -> Result<()> {
+    pub fn check_schema_name(&self, name: &str) -> Result<()> {
         if name.starts_with("pg_") {
             return Err(Error::new(
                 SqlState::RESERVED_NAME,
@@ -319,6 +329,7 @@ impl Directory {
             true => self.schema(name)?.id,
             false => self.own_schema(who, name)?.id,
         };
+        self.check_not_attached(id)?;
         if let Some(inside) = self.relations().find(|it| it.schema == id && !it.is_hidden()) {
             let message = format!("cannot drop schema {name} because other objects depend on it");
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
@@ -575,7 +586,10 @@ impl Directory {
         if name.schema != to.schema && (is_temporary(&name.schema) || is_temporary(&to.schema)) {
             return Err(Error::unsupported("moving a relation into or out of a temporary schema"));
         }
-        let schema = self.schema(&to.schema)?.id;
+        let (schema, entry) = (self.schema(&to.schema)?.id, self.relation_by_id(moved));
+        if let RelationKind::Table(_) = entry.kind {
+            [entry.schema, schema].into_iter().try_for_each(|it| self.check_not_attached(it))?;
+        }
         for id in if name.schema == to.schema { vec![moved] } else { self.with_indexes(moved) } {
             let entry = self.relation_by_id(id).clone();
             let name = if id == moved { &to.name } else { &entry.name }.clone();

@@ -1,4 +1,4 @@
-//! The directory's rows: one for each schema, relation and role, and one for the database.
+//! The directory's rows: one for each schema, relation, role and attached catalog, and one for the database.
 //!
 //! A record is JSON, which names its fields. So a later version can add one with a default, and needs
 //! no migration for that.
@@ -21,6 +21,7 @@ const DATABASE: &str = "database";
 const SCHEMA: &str = "schema";
 const RELATION: &str = "relation";
 const ROLE: &str = "role";
+const CATALOG: &str = "catalog";
 
 pub(crate) const fn cache() -> Cached<Directory> {
     Cached::new(users::VERSION, load)
@@ -39,6 +40,7 @@ pub(crate) fn load(db: &Transaction) -> Result<Directory> {
             }
             RELATION => directory.add_relation(decode(&record)?),
             ROLE => drop(directory.roles.insert(RoleId(row.get(1)?), decode(&record)?)),
+            CATALOG => drop(directory.catalogs.insert(row.get(1)?, decode(&record)?)),
             other => return Err(Error::internal(format!("the directory has a {other}"))),
         }
     }
@@ -59,6 +61,7 @@ pub(crate) fn save_records(db: &Transaction, before: &Directory, after: &Directo
     save_kind(db, DATABASE, &was, &is, |id| id)?;
     save_kind(db, SCHEMA, &before.schemas, &after.schemas, |id| id.0)?;
     save_kind(db, RELATION, &before.relations, &after.relations, |id| id.0)?;
+    save_kind(db, CATALOG, &before.catalogs, &after.catalogs, |id| id)?;
     save_kind(db, ROLE, &before.roles, &after.roles, |id| id.0)
 }
 

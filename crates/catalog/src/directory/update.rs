@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Acl, Directory, RelationEntry, RelationId, RoleEntry, RoleId, SchemaEntry, SchemaId};
+use super::{
+    Acl, AttachedCatalog, Directory, RelationEntry, RelationId, RoleEntry, RoleId, SchemaEntry,
+    SchemaId,
+};
 use crate::Users;
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +27,7 @@ pub struct DirectoryUpdate {
     schemas: MapUpdate<SchemaId, SchemaEntry>,
     relations: MapUpdate<RelationId, Arc<RelationEntry>>,
     roles: MapUpdate<RoleId, RoleEntry>,
+    catalogs: MapUpdate<i64, AttachedCatalog>,
     schema_ids: MapUpdate<String, SchemaId>,
     relation_ids: MapUpdate<(SchemaId, String), RelationId>,
 }
@@ -55,14 +59,23 @@ impl<K: Clone + Ord, V: Clone + PartialEq> MapUpdate<K, V> {
 
 impl DirectoryUpdate {
     pub fn between(before: Option<&Directory>, after: &Directory) -> Self {
-        let Directory { users, database, schemas, relations, roles, schema_ids, relation_ids } =
-            after;
+        let Directory {
+            users,
+            database,
+            schemas,
+            relations,
+            roles,
+            catalogs,
+            schema_ids,
+            relation_ids,
+        } = after;
         Self {
             users: users.clone(),
             database: database.clone(),
             schemas: MapUpdate::between(before.map(|it| &it.schemas), schemas),
             relations: MapUpdate::between(before.map(|it| &it.relations), relations),
             roles: MapUpdate::between(before.map(|it| &it.roles), roles),
+            catalogs: MapUpdate::between(before.map(|it| &it.catalogs), catalogs),
             schema_ids: MapUpdate::between(before.map(|it| &it.schema_ids), schema_ids),
             relation_ids: MapUpdate::between(before.map(|it| &it.relation_ids), relation_ids),
         }
@@ -73,6 +86,7 @@ impl DirectoryUpdate {
         self.schemas.apply_to(&mut directory.schemas);
         self.relations.apply_to(&mut directory.relations);
         self.roles.apply_to(&mut directory.roles);
+        self.catalogs.apply_to(&mut directory.catalogs);
         self.schema_ids.apply_to(&mut directory.schema_ids);
         self.relation_ids.apply_to(&mut directory.relation_ids);
     }

@@ -130,7 +130,9 @@ impl ManifestStore {
             let sql =
                 "DELETE FROM stored_tables WHERE id = $1 AND dropped <= $2 AND oldest_ended IS NULL
                        AND NOT EXISTS (SELECT 1 FROM stored_files WHERE table_id = $1)";
-            db.execute(sql, &values![table, revision])?;
+            if db.execute(sql, &values![table, revision])? > 0 {
+                crate::loaded_files::forget(db, table)?;
+            }
             let sql = "UPDATE stored_tables SET changed = $2, purged = coalesce($3, purged)
                        WHERE id = $1";
             let is_left = db.execute(sql, &values![table, now, forgotten])? > 0;

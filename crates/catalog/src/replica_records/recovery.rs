@@ -108,8 +108,11 @@ impl Replicated {
         let sql = "DELETE FROM stored_files WHERE table_id NOT IN (SELECT id FROM stored_tables)";
         scratch.execute(sql, &[])?;
         migrations::advance(&scratch, last.layout..LAYOUT)?;
-        let sql = "DELETE FROM table_versions WHERE table_id NOT IN (SELECT id FROM stored_tables)";
-        scratch.execute(sql, &[])?;
+        for table in ["table_versions", "loaded_files"] {
+            let sql =
+                format!("DELETE FROM {table} WHERE table_id NOT IN (SELECT id FROM stored_tables)");
+            scratch.execute(&sql, &[])?;
+        }
         Ok((Self { scratch, layout: last.layout }, epochs))
     }
 
@@ -205,6 +208,7 @@ impl Replicated {
         }
         db.execute("DELETE FROM purges", &[])?;
         replace_rows(&self.scratch, db, "table_versions", "true")?;
+        replace_rows(&self.scratch, db, "loaded_files", "true")?;
         replace_rows(&self.scratch, db, "stored_tables", "id >= 0")?;
         replace_rows(&self.scratch, db, "stored_files", "table_id >= 0")
     }

@@ -25,8 +25,16 @@ const LEFT_OUT: &[&str] = &[
     "table_samples",
 ];
 /// Records have these, though not whole.
-const BY_CHANGES: &[&str] =
-    &["counters", "epochs", "tables", "stored_tables", "stored_files", "table_versions", "purges"];
+const BY_CHANGES: &[&str] = &[
+    "counters",
+    "epochs",
+    "tables",
+    "stored_tables",
+    "stored_files",
+    "table_versions",
+    "loaded_files",
+    "purges",
+];
 
 #[test]
 fn every_table_is_replicated_unless_it_is_meant_not_to_be() {

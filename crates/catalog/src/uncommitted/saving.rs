@@ -140,6 +140,7 @@ impl Catalog {
         crate::views::save(db, &before.views, &after.views)?;
         crate::directory::store::save(db, &before.directory, &after.directory)?;
         crate::counts::save(db, &after.auto_analyze)?;
+        crate::loaded_files::save(db, &after.loads)?;
         // Their files move from their own manifests to the tables'.
         release(db, additions.writes)?;
         let written = additions.by_table.iter().map(|(table, it)| (*table, &it.0, &it.1[..]));

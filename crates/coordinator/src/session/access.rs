@@ -60,6 +60,7 @@ impl Command {
             | Analyze
             | Vacuum(_) => Audience::ByRights,
             Load(load) if !matches!(load.source, LoadSource::Location(_)) => Audience::ByRights,
+            Attach(_) => Audience::Administrators("attach or refresh a catalog"),
             CreateExternal => Audience::Administrators("create an external table"),
             Export(_) | Load(_) => Audience::Administrators("copy to or from the servers' files"),
             Maintenance(_) => Audience::Administrators("maintain the cluster"),

@@ -1,10 +1,12 @@
 //! The statements that need queries or the cluster, a module each. Each is given a
 //! [`Context`](super::context::Context), and no session. Their syntax is in [`statement`](super::statement).
 
+pub mod attach;
 pub mod cancel;
 pub mod create_view;
 pub mod definitions;
 pub mod export;
+pub mod load;
 pub mod maintenance;
 mod materialized;
 pub mod prepare;

@@ -10,6 +10,7 @@ mod comment;
 mod context;
 mod create_index;
 mod create_schema;
+mod detach;
 mod drop;
 mod grant;
 mod owned;
@@ -36,6 +37,7 @@ pub(super) enum Ddl {
     Comment(comment::Comment),
     CreateIndex(create_index::CreateIndex),
     CreateSchema(create_schema::CreateSchema),
+    Detach(detach::Detach),
     DiscardTemporary,
     Drop(Drop),
     Grant(grant::Grant),
@@ -60,6 +62,7 @@ impl Ddl {
             |words| Ok(comment::parse(words)?.map(Self::Comment)),
             |words| Ok(owned::parse(words)?.map(Self::Owned)),
             |words| Ok(truncate::parse(words)?.map(Self::Truncate)),
+            |words| Ok(detach::parse(words)?.map(Self::Detach)),
             |words| Ok(undrop::parse(words)?.map(Self::Undrop)),
         ];
         for parse in parsers {
@@ -79,6 +82,7 @@ impl Ddl {
             Self::Comment(_) => "COMMENT",
             Self::CreateIndex(_) => "CREATE INDEX",
             Self::CreateSchema(_) => "CREATE SCHEMA",
+            Self::Detach(_) => "DETACH",
             Self::DiscardTemporary => "DISCARD TEMP",
             Self::Grant(grant) => grant.tag(),
             Self::Owned(owned) => owned.tag(),
@@ -107,6 +111,7 @@ impl Ddl {
             Self::Comment(comment) => comment.run(context),
             Self::CreateIndex(create) => create.run(context),
             Self::CreateSchema(create) => create.run(context),
+            Self::Detach(detach) => detach.run(context).await,
             Self::DiscardTemporary => drop::discard_temporary(context).await,
             Self::Drop(drop) => drop.run(context).await,
             Self::Grant(grant) => grant.run(context),

@@ -16,6 +16,8 @@ pub struct Done {
     pub releases: Vec<Release>,
     /// What its author should know, though it is no error.
     pub notice: Option<Error>,
+    /// How many bad rows a load has set aside.
+    pub(super) rejected: u64,
     /// The rows of `RETURNING`. They become the outcome once the statement can no longer run again.
     pub(super) returned: Option<Box<Answer>>,
 }

@@ -22,6 +22,7 @@ use super::answer::Source;
 use super::history::{LateRecord, Record, abandoned};
 use super::jobs::{Inputs, Job, Task};
 use super::reports::Report;
+use super::statement::Command;
 use super::transaction::Snapshot;
 use super::variables::Assignment;
 use super::{Engine, Statement};
@@ -191,6 +192,9 @@ impl Planning {
         );
         conversation.tables.listings.clone_from(&self.listings);
         conversation.tables.uploaded = self.inputs.statement.uploaded_files();
+        if let Command::Load(load) = &self.inputs.statement.command {
+            conversation.tables.chosen.clone_from(&load.chosen.0);
+        }
         Conversation { planning: Some(self), ..conversation }
     }
 }

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use chrono::TimeDelta;
 use futures::FutureExt;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Change, Reading, WriteSource};
+use pivotwell_catalog::{Change, Reading, Refill, WriteSource};
 use pivotwell_dialect::StartTimes;
 use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::Result;
@@ -126,7 +126,9 @@ impl Planning {
                 planning.admit(tables, rows, Receiver::File)?;
             }
             let read = sources_of(&change, rows.as_ref(), tables);
+            let restores = matches!(change, Change::Refill { reason: Refill::Restore, .. });
             Ok(Writing {
+                restored_loads: tables.past_loads.filter(|_| restores),
                 change,
                 layout,
                 rows,

@@ -37,6 +37,8 @@ pub struct Resolver<'a> {
     full_names: RefCell<FullNames>,
     /// The name in the query itself that is being resolved. Its user may not know those below it.
     outermost: RefCell<String>,
+    /// A name in the query itself that means nothing. An attached catalog may have a new table of that name.
+    unknown: Cell<Option<WrittenName>>,
     /// The id of the table that the statement changes, until it has been met. To name it once takes no right
     /// to read it. To read a column of it does.
     pub target: Cell<Option<i64>>,
@@ -49,14 +51,25 @@ impl<'a> Resolver<'a> {
         reader: &'a Principal,
         promised: Option<&'a ViewVersions>,
     ) -> Result<Self> {
-        let (directory, (full_names, outermost, target)) =
+        let (directory, (full_names, outermost, unknown, target)) =
             (tables.directory()?, Default::default());
-        Ok(Self { directory, tables, reader, promised, full_names, outermost, target })
+        Ok(Self { directory, tables, reader, promised, full_names, outermost, unknown, target })
     }
 
     /// Also returns what the names in the query itself mean.
-    pub fn run(self, query: &mut Query) -> Result<(UsedRelations, FullNames)> {
-        Ok((UsedRelations::of(query, &self)?, self.full_names.into_inner()))
+    pub fn run(mut self, query: &mut Query) -> Result<(UsedRelations, FullNames)> {
+        let target = self.target.get();
+        loop {
+            let used = UsedRelations::of(query, &self);
+            match self.unknown.take() {
+                Some(name) if self.tables.discover(self.reader, &name)? => {
+                    self.directory = self.tables.directory()?;
+                    self.full_names.take();
+                    self.target.set(target);
+                }
+                _ => return Ok((used?, self.full_names.into_inner())),
+            }
+        }
     }
 
     fn view(&self, full_name: &str) -> Result<(&RelationEntry, &ViewLinks)> {
@@ -142,7 +155,9 @@ impl Relations for Resolver<'_> {
         let (written, missing) = (written(schema, name), |error| self.unless_promised(name, error));
         let Some(within) = within else {
             self.outermost.replace(written.to_string());
-            let relation = self.directory.find_rows(self.reader, &written).map_err(missing)?;
+            let found = self.directory.find_rows(self.reader, &written);
+            let relation =
+                found.inspect_err(|_| self.unknown.set(Some(written.clone()))).map_err(missing)?;
             let full = self.directory.name_of(relation);
             self.full_names.borrow_mut().insert(written, full.clone());
             return self.read_as(self.reader, relation, full.schema);

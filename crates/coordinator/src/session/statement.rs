@@ -1,6 +1,7 @@
 //! The statements that a session runs. Whatever is not listed here is refused, and so never
 //! reaches DataFusion, which would read and write files anywhere.
 
+pub(super) mod attach;
 pub(super) mod copy_files;
 pub(super) mod copy_out;
 pub(super) mod create_view;
@@ -23,6 +24,7 @@ use pivotwell_dialect::{self as dialect, folded};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use self::attach::Attachment;
 use self::copy_files::{Export, Load};
 use self::copy_out::CopyOptions;
 use self::create_view::CreateView;
@@ -68,6 +70,7 @@ pub(super) enum Command {
     /// The columns of a query.
     Describe(Box<Statement>),
     CreateExternal,
+    Attach(Box<Attachment>),
     /// `ALTER TABLE … SET (…)`.
     SetStatistics,
     /// `ALTER TABLE` for columns and keys, which may write the table again.
@@ -213,6 +216,9 @@ impl Statement {
             let text = if may_hold_password { command.tag().into() } else { piece.text.into() };
             let command = Command::Ddl(command.into());
             return Ok(Self::unwritten(text, command));
+        }
+        if let Some(attachment) = attach::parse(&piece.tokens)? {
+            return Ok(Self::new(&piece, Command::Attach(attachment.into())));
         }
         if let Some(command) = utility::parse(&piece)? {
             return Ok(Self::new(&piece, command));

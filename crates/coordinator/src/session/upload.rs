@@ -60,6 +60,14 @@ impl Upload {
     }
 }
 
+/// By all rounds so far.
+#[derive(Default)]
+struct Loaded {
+    rows: u64,
+    rejected: u64,
+    notice: Option<Error>,
+}
+
 struct Round {
     files: Vec<File>,
     is_last: bool,
@@ -105,24 +113,25 @@ impl Session {
         Ok(Upload { statement, load, table, sent: None, columns, csv, is_binary })
     }
 
-    /// Loads all `parts`, and returns the number of rows. `is_last` is as for [`Self::execute`].
+    /// Loads all `parts`, and returns the number of rows, with any notice. `is_last` is as for [`Self::execute`].
     pub async fn upload(
         &mut self,
         upload: &Upload,
         parts: impl Stream<Item = Result<Part>>,
         is_last: bool,
-    ) -> Result<u64> {
+    ) -> Result<(u64, Option<Error>)> {
         let (interrupt, meter) = (self.interrupt.clone(), self.meter().clone());
         let capacity = self.engine.driver.capacity();
         let slots = u64::from(capacity.slots.div_ceil(capacity.workers.max(1)).max(1));
         let round_bytes =
             MOST_ROUND_BYTES.min(capacity.worker_memory.0 / slots / SLOT_MEMORY_SHARE);
         let mut rounds = Rounds { parts: pin!(parts), meter, round_bytes, next_line: 1 };
-        let (mut next, mut rows) = (interrupt.guard(rounds.gather()).await, 0);
+        let (mut next, mut loaded) = (interrupt.guard(rounds.gather()).await, Loaded::default());
         loop {
             let round = match next {
                 Ok(round) if round.is_last => {
-                    return Ok(rows + self.write_round(upload, round, is_last).await?);
+                    let all = self.write_round(upload, round, loaded, is_last).await?;
+                    return Ok((all.rows, all.notice));
                 }
                 Ok(round) => round,
                 Err(error) => {
@@ -130,28 +139,38 @@ impl Session {
                     return Err(error);
                 }
             };
-            let mut writing = pin!(self.write_round(upload, round, false));
+            let mut writing = pin!(self.write_round(upload, round, loaded, false));
             let mut gathering = pin!(interrupt.guard(rounds.gather()));
             // A write always runs to its end. If it fails, the client is told without waiting for more rows.
-            let (written, gathered) = tokio::select! {
+            (loaded, next) = tokio::select! {
                 written = &mut writing => (written?, gathering.await),
                 gathered = &mut gathering => (writing.await?, gathered),
             };
-            (rows, next) = (rows + written, gathered);
         }
     }
 
-    async fn write_round(&mut self, upload: &Upload, round: Round, is_last: bool) -> Result<u64> {
+    async fn write_round(
+        &mut self,
+        upload: &Upload,
+        round: Round,
+        before: Loaded,
+        is_last: bool,
+    ) -> Result<Loaded> {
         let mut statement = upload.statement.clone();
         let source = LoadSource::Round {
             table: upload.table,
             sent: upload.sent.clone(),
             files: round.files,
         };
-        statement.command = Command::Load(Box::new(Load { source, ..upload.load.clone() }));
+        let mut load = Load { source, ..upload.load.clone() };
+        load.rejects.iter_mut().for_each(|it| it.earlier = before.rejected);
+        statement.command = Command::Load(Box::new(load));
         match self.execute(&statement, Vec::new(), is_last).await? {
             Outcome::Done(done) => {
-                done.tag.trim_start_matches("COPY ").parse().map_err(Error::internal)
+                let rows: u64 =
+                    done.tag.trim_start_matches("COPY ").parse().map_err(Error::internal)?;
+                let (rows, rejected) = (before.rows + rows, before.rejected + done.rejected);
+                Ok(Loaded { rows, rejected, notice: done.notice })
             }
             Outcome::Rows(_) => Err(no_upload()),
         }

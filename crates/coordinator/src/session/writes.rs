@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::TryStreamExt;
-use pivotwell_catalog::{AsOf, Change, Layout, WriteSource, conflict, not_gathered};
+use pivotwell_catalog::{AsOf, Change, Layout, LoadHistory, WriteSource, conflict, not_gathered};
 use pivotwell_executor::compile::changes::ChangeReport;
 use pivotwell_formats::write::written_files;
 use pivotwell_protocol::{Bytes, Error, Result, RowOrder, Rows, Settings, SqlState, Totals};
@@ -46,6 +46,8 @@ pub struct Writing {
     pub returning: Option<SchemaRef>,
     /// In the place of `rows`, for an insert that is to be [gathered](super::gathering).
     pub computed: Option<RecordBatch>,
+    /// The files that the version had loaded which it restores.
+    pub restored_loads: Option<LoadHistory>,
 }
 
 impl Writing {
@@ -63,6 +65,7 @@ impl Writing {
             modifying,
             returning,
             computed: None,
+            restored_loads: None,
         }
     }
 
@@ -172,6 +175,7 @@ impl Writer {
             modifying,
             returning,
             computed,
+            restored_loads,
         } = writing;
         // Its files would have their columns under the wrong ids.
         if change.existing_table().is_some_and(|it| it.layout_version != layout.alterations.version)
@@ -245,7 +249,11 @@ impl Writer {
         let files = Vec::from_iter(files.into_iter().map(Arc::new));
         let (catalog, added) = (self.tables.catalog().clone(), files.clone());
         let grown = move |before: &_| grown(before, &schema, &added, deleted_rows);
-        let staging = async move { catalog.write(change, files, grown, (read, views, as_of)) };
+        let staging = async move {
+            let name = change.definition().name.clone();
+            catalog.write(change, files, grown, (read, views, as_of))?;
+            restored_loads.map_or(Ok(()), |from| catalog.inherit_loads(&name, from))
+        };
         match self.engine.threads.finish(staging).await {
             Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
                 Ok(Written::default())

@@ -113,6 +113,16 @@ impl Decoder {
         self.lines.len()
     }
 
+    pub fn output(&self) -> &SchemaRef {
+        &self.output
+    }
+
+    /// After an error, forgets the rows since the last batch.
+    pub fn discard(&mut self) {
+        self.lines.clear();
+        self.texts.iter_mut().for_each(|it| drop(it.finish()));
+    }
+
     /// The header is no row, and nor is a blank line unless it can be a lone NULL.
     pub fn push(&mut self, record: &Record, file: &File) -> Result<()> {
         if let Some(keys) = &mut self.keys {

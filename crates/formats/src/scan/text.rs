@@ -15,13 +15,13 @@ use pivotwell_protocol::{Csv, File, FileRows, TableSample};
 use super::BATCH_BYTES;
 use super::files::{Files, fail};
 use super::table_sample::Sampler;
-use crate::csv::{Decoder, Records};
+use crate::csv::{Records, RowDecoder};
 use pivotwell_runtime::failure::raise;
 
 pub(super) struct Text {
     pub files: Arc<Files>,
     pub csv: Csv,
-    pub decoder: Decoder,
+    pub decoder: RowDecoder,
     pub pieces: VecDeque<FileRows>,
     pub reading: Option<(Arc<File>, Records, Range<u64>)>,
 }

@@ -1,7 +1,9 @@
 //! The settings with which a node reaches its object store: the `AWS_` variables, then the profile
-//! in `~/.aws`, then the role of the container or the machine.
+//! in `~/.aws` or the program that it names, then the role of the container or the machine.
 //!
 //! Each node finds its own. They are never sent to another node, nor stored in the catalog.
+
+mod process;
 
 use std::env::{home_dir, var, var_os};
 use std::path::PathBuf;
@@ -41,8 +43,15 @@ pub fn standard() -> AmazonS3Builder {
         Some(keys) => {
             builder.with_credentials(Arc::new(RenewedKeys((Instant::now(), keys).into())))
         }
-        None => builder,
+        None => match in_profile("credential_process").filter(|_| keys_in(&builder).is_none()) {
+            Some(command) => builder.with_credentials(Arc::new(process::Keys::new(command))),
+            None => builder,
+        },
     }
+}
+
+fn in_profile(name: &str) -> Option<String> {
+    profile().into_iter().find(|(key, _)| key == name).map(|(_, value)| value)
 }
 
 fn keys_in(builder: &AmazonS3Builder) -> Option<Arc<AwsCredential>> {
@@ -53,30 +62,38 @@ fn keys_in(builder: &AmazonS3Builder) -> Option<Arc<AwsCredential>> {
 fn settings() -> AmazonS3Builder {
     let mut builder = AmazonS3Builder::from_env();
     let has_secrets = builder.get_config_value(&Key::AccessKeyId).is_some();
-    let profile = var("AWS_PROFILE").unwrap_or_else(|_| "default".into());
-    let files = [("AWS_SHARED_CREDENTIALS_FILE", "credentials"), ("AWS_CONFIG_FILE", "config")];
-    for (variable, name) in files {
-        let usual = || Some(home_dir()?.join(".aws").join(name));
-        let path = var_os(variable).map(PathBuf::from).or_else(usual);
-        super::own_files::reserve(path.clone());
-        let text = path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default();
-        for (key, value) in settings_of(&profile, &text) {
-            if builder.get_config_value(&key).is_none() && !(has_secrets && SECRETS.contains(&key))
-            {
-                builder = builder.with_config(key, value);
-            }
+    for (key, value) in profile() {
+        if let Ok(key) = key.parse()
+            && builder.get_config_value(&key).is_none()
+            && !(has_secrets && SECRETS.contains(&key))
+        {
+            builder = builder.with_config(key, value);
         }
     }
     builder
 }
 
-fn settings_of<'a>(profile: &str, text: &'a str) -> Vec<(Key, &'a str)> {
+/// The keys and values of the chosen profile, in both files.
+fn profile() -> Vec<(String, String)> {
+    let profile = var("AWS_PROFILE").unwrap_or_else(|_| "default".into());
+    let files = [("AWS_SHARED_CREDENTIALS_FILE", "credentials"), ("AWS_CONFIG_FILE", "config")];
+    let settings = files.into_iter().flat_map(|(variable, name)| {
+        let usual = || Some(home_dir()?.join(".aws").join(name));
+        let path = var_os(variable).map(PathBuf::from).or_else(usual);
+        super::own_files::reserve(path.clone());
+        let text = path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default();
+        settings_of(&profile, &text)
+    });
+    settings.collect()
+}
+
+fn settings_of(profile: &str, text: &str) -> Vec<(String, String)> {
     let (mut inside, mut settings) = (false, Vec::new());
     for line in text.lines().map(str::trim) {
         if let Some(section) = line.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
             inside = section.strip_prefix("profile ").unwrap_or(section).trim() == profile;
         } else if let (true, Some((key, value))) = (inside, line.split_once('=')) {
-            settings.extend(key.trim().parse().ok().map(|key| (key, value.trim())));
+            settings.push((key.trim().into(), value.trim().into()));
         }
     }
     settings
@@ -90,6 +107,7 @@ mod tests {
     fn only_the_chosen_profile_is_read() {
         let text = "[default]\nregion = a\n[profile lake]\n# a note\nregion = b\noutput = json\n\
                     aws_session_token = c==\n[other]\nregion = d";
-        assert_eq!(settings_of("lake", text), [(Key::Region, "b"), (Key::Token, "c==")]);
+        let own = [("region", "b"), ("output", "json"), ("aws_session_token", "c==")];
+        assert_eq!(settings_of("lake", text), own.map(|(key, value)| (key.into(), value.into())));
     }
 }

@@ -150,7 +150,7 @@ impl Call {
                 session.execute(definition, Vec::new(), false).await?;
             }
             let upload = session.begin_upload(&copy).await?.sent_as(ingestion.columns);
-            let rows = session.upload(&upload, ingestion.parts, true).await?;
+            let (rows, _) = session.upload(&upload, ingestion.parts, true).await?;
             note_write_in_block(session).await;
             Ok(rows)
         };

@@ -54,7 +54,8 @@ impl Connection {
                 })
             }))
         };
-        let rows = self.session.upload(&upload, parts.boxed(), is_last).await?;
+        let (rows, notice) = self.session.upload(&upload, parts.boxed(), is_last).await?;
+        notice.inspect(|it| self.outbox.push(super::wire::notice_response(it)));
         Ok(format!("COPY {rows}"))
     }
 }

@@ -41,6 +41,14 @@ pub struct Stated<'a> {
     pub delimiter: bool,
     pub header: bool,
     pub other_keys: bool,
+    /// It loads only some of a folder's files, so their agreeing on an order of columns proves nothing.
+    pub new_files: bool,
+}
+
+impl Stated<'_> {
+    pub fn for_load(new_files: bool) -> Self {
+        Self { new_files, ..Self::default() }
+    }
 }
 
 impl Tables {
@@ -90,6 +98,7 @@ impl Tables {
             delimiter: options.take("delimiter").is_some(),
             header: options.take_header().is_some(),
             other_keys: options.take("other_keys").is_some(),
+            new_files: false,
         };
         let first = define(&mut table, stated, &lister).await?;
         table.schema = with_rules(&table, &written.columns);

@@ -108,7 +108,7 @@ async fn columns(
     }
     schema = folders::mark(&schema, &in_folders);
     if csv.header {
-        let names = names_in_files(&in_files, table.declared, &surveys)?;
+        let names = names_in_files(&in_files, table.declared, stated.new_files, &surveys)?;
         csv.names = folders::among(names, &schema);
         let mut named = surveys.iter().filter(|_| !csv.names.is_empty());
         named.try_for_each(|it| places_in(&it.names, &csv.names, &[], &it.file).map(drop))?;
@@ -418,7 +418,13 @@ fn ambiguous_type(name: &str, field: &str, inferred: &Schema) -> Error {
 
 /// What the headers call each of the table's columns. Declared names that are not the headers' own
 /// stand for the first file's, in order. So do all in a load from files that agree, as in PostgreSQL.
-fn names_in_files(columns: &Schema, is_load: bool, surveys: &[Survey]) -> Result<Vec<String>> {
+/// A header that names each column once counts all the same if the load `prefers_names`.
+fn names_in_files(
+    columns: &Schema,
+    is_load: bool,
+    prefers_names: bool,
+    surveys: &[Survey],
+) -> Result<Vec<String>> {
     let columns = columns.fields().iter().map(|field| field.name()).collect_vec();
     let Some(first) = surveys.first() else { return Ok(columns.into_iter().cloned().collect()) };
     let all = || surveys.iter().flat_map(|survey| &survey.names);
@@ -432,6 +438,7 @@ fn names_in_files(columns: &Schema, is_load: bool, surveys: &[Survey]) -> Result
         && found.iter().zip(&first.names).all(|(own, it)| own.as_ref().is_none_or(|own| own == it));
     match found.iter().position(Option::is_none) {
         _ if is_load && first.names.len() != columns.len() => Ok(Vec::new()),
+        None if prefers_names => Ok(found.into_iter().flatten().collect()),
         _ if is_load => Ok(first.names.clone()),
         None => Ok(found.into_iter().flatten().collect()),
         Some(_) if is_renaming => Ok(first.names.clone()),

@@ -5,6 +5,7 @@
 //! - What cannot be read rightly is refused by name, and never left out.
 //! - Every file, of metadata or of data, must be under an allowed path.
 
+mod attached;
 mod columns;
 mod deletes;
 mod equality;
@@ -12,12 +13,11 @@ mod extents;
 mod login;
 mod normal_form;
 mod predicate;
+mod rest;
 mod storage;
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::Expr;
@@ -27,19 +27,19 @@ use iceberg::io::FileIOBuilder;
 use iceberg::scan::FileScanTask;
 use iceberg::spec::{DataFileFormat, SnapshotRef, TableMetadataRef};
 use iceberg::table::Table;
-use iceberg::{Catalog, CatalogBuilder, ErrorKind, Runtime, TableIdent};
-use iceberg_catalog_rest::{RestCatalog, RestCatalogBuilder};
+use iceberg::{Runtime, TableIdent};
 use itertools::izip;
 use parking_lot::Mutex;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use pivotwell_catalog::{Statistics, TableDefinition};
 use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlState, causes};
-use reqwest::redirect::Policy;
 use tokio::sync::OnceCell;
 
+pub use self::attached::CatalogListing;
 use self::extents::Extents;
-use self::login::{Login, Reach};
+pub use self::login::reserve_token_file;
 use self::normal_form::NormalForm;
+pub use self::rest::RestCatalogs;
+use self::rest::TablePath;
 use super::access::Places;
 use super::deletion_vector;
 use super::listing::{Lister, Pruned, Selection};
@@ -47,15 +47,11 @@ use super::listing_room::FileTally;
 use super::reserve::Reserve;
 use crate::statistics;
 
-const CATALOG_TIMEOUT: Duration = Duration::from_secs(20);
-const CATALOG_TRIES: u32 = 4;
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const MANIFESTS_AT_ONCE: usize = 64;
 
-/// What is kept between queries: the login, and what has been read of the latest version.
+/// What is kept between queries: what has been read of the latest version.
 #[derive(Default)]
 pub struct Loaded {
-    catalog: Mutex<Option<Arc<RestCatalog>>>,
     version: Mutex<Option<Arc<Version>>>,
 }
 
@@ -100,7 +96,7 @@ impl Version {
             ));
             let restated = Table::builder()
                 .metadata(form.table(&metadata, snapshot).map_err(|it| nonsense(&*it))?)
-                .identifier(identifier(name)?)
+                .identifier(TableIdent::from_strs(name.table.split('.')).map_err(unreadable)?)
                 .file_io(FileIOBuilder::new(storage).build())
                 .runtime(Runtime::try_current().map_err(Error::internal)?);
             Ok((snapshot.clone(), restated.build().map_err(unreadable)?))
@@ -134,8 +130,10 @@ impl Snapshot {
         let Format::Iceberg(name) = &definition.format else {
             return Err(Error::internal("a table is not Iceberg's"));
         };
-        let url = lister.places.catalog(&definition.location)?;
-        let metadata = ask_catalog(&url, name, lister).await?;
+        let catalog =
+            lister.rest_catalogs.get(&definition.location, &name.warehouse, &lister.places)?;
+        let path = TablePath::of(name)?;
+        let metadata = Arc::new(catalog.load(&path).await?.ok_or_else(|| catalog.no_table(&path))?);
         let mut latest = lister.remembered.iceberg.version.lock();
         let version = match latest.take().filter(|it| it.metadata == metadata) {
             Some(same) => same,
@@ -250,116 +248,6 @@ impl std::fmt::Debug for Snapshot {
             .field(&self.0.snapshot.as_ref().map(|it| it.0.snapshot_id()))
             .finish()
     }
-}
-
-/// The crate puts each part into its URLs as it is, so they are encoded here. One may be written
-/// encoded already.
-fn identifier(name: &Iceberg) -> Result<TableIdent> {
-    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
-    let encoded = |part| match &*Vec::from_iter(percent_decode_str(part)) {
-        b"" | b"." | b".." => {
-            let message = format!("\"{}\" is not the name of an Iceberg table", name.table);
-            Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
-        }
-        part => Ok(percent_encode(part, RESERVED).to_string()),
-    };
-    let parts: Vec<_> = name.table.split('.').map(encoded).collect::<Result<_>>()?;
-    TableIdent::from_strs(parts).map_err(unreadable)
-}
-
-/// Each try after the first logs in anew, since a token expires.
-async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<TableMetadataRef> {
-    let identifier = identifier(name)?;
-    let kept = &lister.remembered.iceberg.catalog;
-    let (mut tries, mut patience) = (0, CATALOG_TIMEOUT);
-    loop {
-        let known = kept.lock().clone();
-        let catalog = match known {
-            Some(catalog) => catalog,
-            None => Arc::new(connect(url, name, lister).await?),
-        };
-        let answer = tokio::time::timeout(CATALOG_TIMEOUT, catalog.load_table(&identifier)).await;
-        if let Ok(Err(cause)) = &answer
-            && let Some(pause) = retry_after(cause).filter(|pause| *pause <= patience)
-        {
-            (*kept.lock(), patience) = (Some(catalog), patience - pause);
-            tokio::time::sleep(pause).await;
-            continue;
-        }
-        *kept.lock() = matches!(answer, Ok(Ok(_))).then_some(catalog);
-        tries += 1;
-        match answer {
-            Ok(Ok(table)) => return Ok(table.metadata_ref()),
-            Ok(Err(cause)) if let Some(metadata) = normal_form::rejected_metadata(&cause) => {
-                let what = format!("a type or a feature in the metadata of {}", name.table);
-                return metadata.map(Arc::new).map_err(|_| Error::unsupported(what));
-            }
-            Ok(Err(cause)) if cause.kind() == ErrorKind::TableNotFound => {
-                let message = format!("the Iceberg catalog {url} has no table {}", name.table);
-                return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
-            }
-            Ok(Err(cause)) => {
-                let refusal = causes(&cause).find_map(storage::own_error);
-                match refusal {
-                    Some(refusal) => return Err(refusal),
-                    None if tries == CATALOG_TRIES => return Err(unanswered(url, &cause)),
-                    None => tokio::time::sleep(FIRST_PAUSE * (1 << tries)).await,
-                }
-            }
-            Err(_) => {
-                let message = format!("the Iceberg catalog {url} does not answer");
-                return Err(Error::new(SqlState::IO_ERROR, message));
-            }
-        }
-    }
-}
-
-/// How long the catalog has asked to be left alone. Its headers are only in the text of the error.
-fn retry_after(cause: &iceberg::Error) -> Option<Duration> {
-    let text = cause.to_string();
-    let value = text.split_once("\"retry-after\": \"")?.1.split('"').next()?;
-    let until = || Some(chrono::DateTime::parse_from_rfc2822(value).ok()?.timestamp());
-    let seconds = value.parse().ok().or_else(|| Some(until()? - chrono::Utc::now().timestamp()))?;
-    Some(Duration::from_secs(seconds.max(1).unsigned_abs()))
-}
-
-async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatalog> {
-    let (reach, secrets) = Reach::of(url, lister.places.clone())?;
-    let given = [("uri", Some(url.to_owned())), ("warehouse", name.warehouse.clone())];
-    let properties =
-        secrets.into_iter().chain(given).filter_map(|(key, it)| Some((key.to_owned(), it?)));
-    let properties: HashMap<_, _> = properties.collect();
-    let login = Login::new(url, &properties, reach.clone());
-    let redirects = Policy::custom(move |redirect| match reach.check(redirect.url().as_str()) {
-        Ok(()) => Policy::default().redirect(redirect),
-        Err(_) => redirect.stop(),
-    });
-    let client = reqwest::Client::builder().redirect(redirects).build().map_err(Error::internal)?;
-    let builder = RestCatalogBuilder::default().with_client(client).with_storage_factory(Arc::new(
-        storage::ReadOnly::new(&lister.places, Arc::default(), Arc::default(), Reserve::default()),
-    ));
-    let catalog = builder.with_auth_manager(login).load("rest", properties).await;
-    catalog.map_err(|cause| unanswered(url, &cause))
-}
-
-/// Only the status is shown of the catalog's answer, since the rest may hold credentials.
-fn unanswered(url: &str, cause: &iceberg::Error) -> Error {
-    let text = cause.to_string();
-    let after = |label| text.split_once(label).and_then(|(_, rest)| rest.split([',', '}']).next());
-    let status = after("status: ").or_else(|| after("code: ")).map(str::trim);
-    let detail = status.map_or(format!("{}.", cause.message()), |it| format!("It answered {it}."));
-    let error = match status.and_then(|status| status.get(..3)) {
-        Some("401" | "403" | "419") => Error::new(
-            SqlState::INSUFFICIENT_PRIVILEGE,
-            format!("the Iceberg catalog {url} denied access"),
-        )
-        .with_hint(
-            "Give the coordinators PIVOTWELL_ICEBERG_TOKEN or PIVOTWELL_ICEBERG_CREDENTIAL. If \
-             several catalogs are allowed, name the one that it is for in PIVOTWELL_ICEBERG_CATALOG.",
-        ),
-        _ => Error::new(SqlState::IO_ERROR, format!("could not ask the Iceberg catalog {url}")),
-    };
-    error.with_detail(detail)
 }
 
 /// Our own error, if it was a read of ours that failed.

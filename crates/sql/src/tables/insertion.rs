@@ -102,6 +102,7 @@ impl RemoteTables {
         who: &Principal,
         privileges: &[Privilege],
     ) -> Result<(Arc<Table>, Layout)> {
+        self.discover(who, &written_name(table)?)?;
         let directory = self.directory()?;
         let relation = directory.find_rows(who, &written_name(table)?)?;
         for privilege in privileges {

@@ -22,6 +22,7 @@ use super::access::{Place, Places};
 use super::footer::{Footers, MeasuredFile};
 use super::growth::Growth;
 use super::listing_room::{FileTally, LISTING_ROOM};
+use super::load::ChosenFiles;
 use super::search::{self, Search};
 use super::{csv, databricks, delta, iceberg, keys, walk};
 
@@ -100,6 +101,9 @@ pub struct Lister {
     pub remembered: Arc<Remembered>,
     /// Of the listings that it has made.
     pub tallies: Arc<Mutex<Vec<Arc<FileTally>>>>,
+    pub rest_catalogs: Arc<iceberg::RestCatalogs>,
+    /// Set for a load.
+    pub chosen: Option<Arc<ChosenFiles>>,
 }
 
 impl Lister {
@@ -155,7 +159,8 @@ impl Lister {
 
     /// In the order of their locations. It fails if the table has no files, wanted or not.
     pub async fn find(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
-        let files = self.search(location, search).await?;
+        let mut files = self.search(location, search).await?;
+        self.chosen.iter().try_for_each(|it| it.narrow(&mut files, search))?;
         if files.is_empty() && !(search.prunes() && self.has_any_file(location, search).await?) {
             return Err(search.found_nothing(location));
         } else if !search.prunes() {
@@ -204,7 +209,8 @@ impl Lister {
         Ok(listed)
     }
 
-    async fn search(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
+    /// Like [`Self::find`], but there need be no file.
+    pub async fn search(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
         let listed = self.list(location, search).await?;
         let mut unfinished = databricks::unfinished(&listed);
         // A write that is committed here may not be in a folder that the filters rule out.

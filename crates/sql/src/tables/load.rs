@@ -1,21 +1,26 @@
 //! `COPY table FROM`: an insertion, whose rows come from an external table that has no name.
 
+mod chosen;
+
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, ident};
 use pivotwell_calendar::Zone;
-use pivotwell_catalog::{Table, TableDefinition};
+use pivotwell_catalog::{Statistics, Table, TableDefinition};
 use pivotwell_dialect::{Json, is_plain_numeric, to_error};
+use pivotwell_formats::csv::report_columns;
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::TableSnapshot;
-use pivotwell_protocol::{Bytes, Error, File, Format, Result, SqlState};
+use pivotwell_protocol::{BadRows, Bytes, Error, File, Format, Result, SqlState};
 use pivotwell_runtime::numerics::plain_numeric;
 use serde::{Deserialize, Serialize};
 
+pub use self::chosen::{ChangedFiles, ChosenFiles};
 use super::csv::has_text;
+use super::listing::Lister;
 use super::remote::RemoteTables;
 use super::schema::IN_A_ZONE;
 use super::{Insertion, PinnedTable, Tables, create, csv};
@@ -35,6 +40,8 @@ impl RemoteTables {
     /// The plan of the rows for an `insertion`, as written. The files' columns are those that it fills: by name
     /// in Parquet, and in CSV by position unless the files' headers differ. With no `location`, they are
     /// the files that the client has uploaded, which may be the text of values that were `sent` in other types.
+    ///
+    /// If the format asks for a [report](BadRows::Report), the plan has the columns of that instead.
     pub fn load(
         &self,
         insertion: &Insertion,
@@ -56,9 +63,10 @@ impl RemoteTables {
         let (name, is_uploaded) = (format!("the files for {}", table.name), location.is_none());
         let location = location.unwrap_or_default().into();
         let files = TableDefinition { name, location, schema, declared: true, format };
+        let report = is_report(&files).then(|| report_columns().map(|it| ident(it.name())));
         let files = self.pin_files(files, is_uploaded)?;
         let plan = LogicalPlanBuilder::scan("files", provider_as_source(files), None)
-            .and_then(|it| it.build());
+            .and_then(|all| report.into_iter().try_fold(all, LogicalPlanBuilder::project)?.build());
         Ok((self.state_without_tables()?, plan.map_err(to_error)?))
     }
 }
@@ -71,19 +79,37 @@ pub(super) fn pin_uploaded(mut definition: TableDefinition, files: &[File]) -> R
     let widths = std::iter::repeat(Bytes(size.0 / definition.schema.fields().len().max(1) as u64));
     let statistics = from_footers(&definition.schema, files.iter().map(rows).sum(), widths);
     let listed: Vec<_> = files.iter().map(|it| csv::listed(rows(it), it.clone())).collect();
-    let table = Arc::new(Table::new(NAMELESS, definition, statistics));
-    Ok(PinnedTable::new(table, TableSnapshot::of_listing(&listed)))
+    Ok(PinnedTable::new(nameless(definition, statistics), TableSnapshot::of_listing(&listed)))
+}
+
+fn nameless(definition: TableDefinition, statistics: Statistics) -> Arc<Table> {
+    let files = Table::new(NAMELESS, definition, statistics);
+    if !is_report(&files.definition) {
+        return Arc::new(files);
+    }
+    let schema = Schema::new([&files.definition.schema.fields()[..], &report_columns()].concat());
+    let statistics = crate::statistics::for_columns(&files, &schema);
+    let definition = TableDefinition { schema: schema.into(), ..files.definition };
+    Arc::new(Table::new(NAMELESS, definition, statistics))
+}
+
+fn is_report(files: &TableDefinition) -> bool {
+    matches!(&files.format, Format::Csv(csv) if csv.bad_rows == BadRows::Report)
 }
 
 impl Tables {
     /// A table that is in no catalog.
-    pub(super) async fn pin_files(&self, mut definition: TableDefinition) -> Result<PinnedTable> {
-        let lister = self.lister_with(Arc::default());
+    pub(super) async fn pin_files(
+        &self,
+        mut definition: TableDefinition,
+        chosen: Option<Arc<ChosenFiles>>,
+    ) -> Result<PinnedTable> {
+        let stated =
+            create::Stated::for_load(chosen.as_ref().is_some_and(|it| it.loaded_before.is_some()));
+        let lister = Lister { chosen, ..self.lister_with(Arc::default()) };
         definition.location = lister.places.locate(&definition.location)?.to_string();
-        let statistics =
-            create::define(&mut definition, create::Stated::default(), &lister).await?;
-        let files = Arc::new(Table::new(NAMELESS, definition, statistics));
-        Ok(PinnedTable::in_folder(files, lister))
+        let statistics = create::define(&mut definition, stated, &lister).await?;
+        Ok(PinnedTable::in_folder(nameless(definition, statistics), lister))
     }
 }
 

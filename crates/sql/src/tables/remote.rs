@@ -37,7 +37,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
 use pivotwell_catalog::{
-    Directory, DirectoryUpdate, Layout, PastName, QueryFilter, Table, TableDefinition,
+    Directory, DirectoryUpdate, Layout, PastName, Principal, QualifiedName, QueryFilter, Table,
+    TableDefinition, WrittenName,
 };
 use pivotwell_dialect::{CATALOG, SCHEMA, TableKeys, to_error};
 use pivotwell_formats::scan::Rules;
@@ -69,6 +70,8 @@ pub enum Question {
     PinFiles(TableDefinition),
     /// The same, for the files that the client has sent.
     PinUploaded(TableDefinition),
+    /// The first of these that an attached catalog has, though it is no table here yet.
+    Discover(Vec<QualifiedName>),
     /// What has changed since.
     Changes,
     Select(Vec<Scans>),
@@ -206,6 +209,22 @@ impl RemoteTables {
             update.apply_to(Arc::make_mut(self.0.directory.lock().get_or_insert_default()));
         }
         self.0.tables.lock().retain(|_, _| !forget_tables);
+    }
+
+    /// For a name that means nothing to `who`. Says whether it now does, since an attached catalog has a new table.
+    pub fn discover(&self, who: &Principal, written: &WrittenName) -> Result<bool> {
+        let directory = self.directory()?;
+        let schemas = match &written.schema {
+            Some(schema) => Vec::from_iter(directory.usable_schema(who, schema)),
+            None => directory.search_path(who).collect(),
+        };
+        let attached = schemas.iter().filter(|it| directory.namespace_of(&it.name).is_some());
+        let names = attached.map(|it| QualifiedName::new(&it.name, &written.name)).collect_vec();
+        if names.is_empty() || directory.find(who, written).is_ok() {
+            return Ok(false);
+        }
+        self.ask::<()>(Question::Discover(names))?;
+        Ok(self.look_again()? && self.directory()?.find(who, written).is_ok())
     }
 
     /// Without the users' secrets.

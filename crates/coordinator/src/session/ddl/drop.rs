@@ -108,6 +108,11 @@ impl Drop {
             return Ok(None);
         };
         self.kind.check(relation)?;
+        let schema = &context.directory().schema_of(relation).name;
+        if self.kind == ObjectKind::Table && context.directory().namespace_of(schema).is_some() {
+            return Err(Error::unsupported("dropping a table of an attached catalog")
+                .with_hint("Drop it in that catalog."));
+        }
         context.directory().authorize(&context.who, relation, Need::Dropping).map(|()| found)
     }
 }

@@ -12,11 +12,12 @@ use pivotwell_catalog::{QualifiedName, conflict};
 use pivotwell_dialect::{
     TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
 };
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{BadRows, Error, Format, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{Creation, Insertion, Modification, Source, written_name};
 
 use super::{Planned, Request};
+use crate::session::commands::load::REJECT_COLUMNS;
 use crate::session::gathering::MOST_INSERT_BYTES;
 use crate::session::jobs::{NewTable, SentWrite};
 use crate::session::parameters::{self, Destination, Parameter, Part, Purpose};
@@ -96,7 +97,7 @@ impl Request {
 
     async fn plan_load(
         &mut self,
-        Load { table, columns, forced, source, format }: &Load,
+        Load { table, columns, forced, source, format, rejects, .. }: &Load,
     ) -> Result<SentWrite> {
         let insertion = self.host.tables.insertion_into(table, columns, &self.principal()?)?;
         let (location, sent) = match source {
@@ -123,6 +124,21 @@ impl Request {
         let (mut state, files) =
             self.host.tables.load(&insertion, forced, location, sent, format.clone(), &zone)?;
         pivotwell_dialect::set_time_zone(&mut state, zone);
+        let insertion = match (rejects, format) {
+            (Some(rejects), Format::Csv(csv)) if csv.bad_rows == BadRows::Report => {
+                let columns = REJECT_COLUMNS.map(|(name, _)| name.to_owned());
+                let aside = self.host.tables.insertion_into(
+                    &rejects.table,
+                    &columns,
+                    &self.principal()?,
+                )?;
+                let message = "REJECTS must name another table than the one that is loaded";
+                Some(aside)
+                    .filter(|it| it.table.id != insertion.table.id)
+                    .ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, message))?
+            }
+            _ => insertion,
+        };
         let rows = Some(self.lower_into(&insertion, state, files).await?.into());
         Ok(SentWrite { creates: None, layout: insertion.layout, rows, ..Default::default() })
     }

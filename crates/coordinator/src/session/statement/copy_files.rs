@@ -1,5 +1,7 @@
 //! `COPY` from and to files: the statement, in PostgreSQL's spelling or in DataFusion's.
 
+use std::sync::Arc;
+
 use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
@@ -8,7 +10,7 @@ use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::folded;
 use pivotwell_formats::csv::has_single_bytes;
 use pivotwell_protocol::{Csv, Error, File, Format, JsonLines, Result, SqlState};
-use pivotwell_sql::tables::{ForcedColumns, Options, extension};
+use pivotwell_sql::tables::{ChangedFiles, ChosenFiles, ForcedColumns, Options, extension, switch};
 use serde::{Deserialize, Serialize};
 
 use super::Command;
@@ -27,6 +29,33 @@ pub struct Load {
     pub forced: ForcedColumns,
     pub source: LoadSource,
     pub format: Format,
+    /// Set if it takes only the files that the table has not loaded.
+    pub new_files: Option<ChangedFiles>,
+    pub rejects: Option<Rejects>,
+    /// Set while it runs, for a location.
+    #[serde(skip)]
+    pub chosen: Chosen,
+}
+
+/// Where bad rows are set aside.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rejects {
+    #[serde(with = "crate::session::sent::object_name")]
+    pub table: ObjectName,
+    /// With more bad rows, nothing is loaded.
+    pub limit: Option<u64>,
+    /// Those of the earlier rounds of an upload.
+    pub earlier: u64,
+}
+
+/// It is no part of what a statement says, so all are equal.
+#[derive(Clone, Debug, Default)]
+pub struct Chosen(pub Option<Arc<ChosenFiles>>);
+
+impl PartialEq for Chosen {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +114,11 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
         let query = source(parser, piece, to)?;
         parser.expect_keyword_is(K::TO).map_err(syntax)?;
         let location = location(parser)?;
-        let (format, forced) = format_of_files(parser, &location)?;
+        let given = Given::parse(parser)?;
+        if given.rejects.is_some() {
+            return Err(Error::unsupported("REJECTS in COPY TO"));
+        }
+        let (format, forced) = given.for_files(&location)?;
         let csv = if let Format::Csv(csv) = format { Some(csv) } else { None };
         if forced != ForcedColumns::default() {
             return Err(Error::unsupported("FORCE_NULL in COPY TO"));
@@ -103,21 +136,37 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
     let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
     let columns = columns.map_err(syntax)?.iter().map(folded).collect();
     parser.expect_keyword_is(K::FROM).map_err(syntax)?;
-    let (source, (format, forced)) = if parser.parse_keyword(K::STDIN) {
-        let mut given = Given::parse(parser)?;
-        let name = given.format.take().unwrap_or("text".into());
-        (LoadSource::Client { is_binary: name == "binary" }, given.for_client(&name)?)
-    } else {
-        let location = location(parser)?;
-        let format = format_of_files(parser, &location)?;
-        (LoadSource::Location(location), format)
+    let location = (!parser.parse_keyword(K::STDIN)).then(|| location(parser)).transpose()?;
+    let mut given = Given::parse(parser)?;
+    let (new_files, rejects) = (given.new_files()?, given.rejects()?);
+    let (source, (format, forced)) = match location {
+        Some(location) => (LoadSource::Location(location.clone()), given.for_files(&location)?),
+        None if new_files.is_some() => return Err(Error::unsupported("NEW_FILES with STDIN")),
+        None => {
+            let name = given.format.take().unwrap_or("text".into());
+            (LoadSource::Client { is_binary: name == "binary" }, given.for_client(&name)?)
+        }
     };
+    let is_text =
+        matches!(format, Format::Csv(_)) && source != LoadSource::Client { is_binary: true };
+    if rejects.is_some() && !is_text {
+        return Err(Error::unsupported("REJECTS for another format than text, CSV or JSON"));
+    }
     if forced != ForcedColumns::default()
         && !matches!(&format, Format::Csv(it) if !it.is_text_format && it.json.is_none())
     {
         return Err(Error::unsupported("FORCE_NULL or FORCE_NOT_NULL for another format than CSV"));
     }
-    Ok(Command::Load(Box::new(Load { table, columns, forced, source, format })))
+    Ok(Command::Load(Box::new(Load {
+        table,
+        columns,
+        forced,
+        source,
+        format,
+        new_files,
+        rejects,
+        chosen: Chosen::default(),
+    })))
 }
 
 fn location(parser: &mut Parser) -> Result<String> {
@@ -133,24 +182,6 @@ fn location(parser: &mut Parser) -> Result<String> {
     }
 }
 
-/// Unless an option names the format, the location's extension does.
-fn format_of_files(parser: &mut Parser, location: &str) -> Result<(Format, ForcedColumns)> {
-    let mut given = Given::parse(parser)?;
-    let location = location.to_lowercase();
-    let by_name = extension(location.strip_suffix(".gz").unwrap_or(&location));
-    let name = given.format.take().unwrap_or(by_name.unwrap_or("parquet").into());
-    let format = match &*name {
-        "csv" | "tsv" | "text" | "json" | "jsonl" | "ndjson" => Format::Csv(given.dialect(&name)?),
-        "parquet" | "parq" | "pq" => Format::default(),
-        other => {
-            let message = format!("COPY format \"{other}\" is not supported for files");
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-                .with_hint("Add (FORMAT csv), (FORMAT json) or (FORMAT parquet)."));
-        }
-    };
-    given.options.finish().map(|()| (format, given.forced))
-}
-
 /// What follows the location.
 struct Given {
     /// In lower case.
@@ -158,6 +189,7 @@ struct Given {
     /// It is in DataFusion's spelling, where CSV has a header by default.
     is_stored_as: bool,
     forced: ForcedColumns,
+    rejects: Option<ObjectName>,
     options: Options,
 }
 
@@ -166,9 +198,56 @@ impl Given {
         let stored_as =
             parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
         let (mut forced, is_stored_as) = (ForcedColumns::default(), stored_as.is_some());
-        let mut options = Options::new(options(parser, &mut forced)?);
+        let mut rejects = None;
+        let mut options = Options::new(options(parser, &mut forced, &mut rejects)?);
         let format = stored_as.or_else(|| options.take("format")).map(|it| it.to_lowercase());
-        Ok(Self { format, is_stored_as, forced, options })
+        Ok(Self { format, is_stored_as, forced, rejects, options })
+    }
+
+    fn new_files(&mut self) -> Result<Option<ChangedFiles>> {
+        if self.options.take_if("new_files", "by_name") {
+            return Ok(Some(ChangedFiles::Skip));
+        }
+        let is_on =
+            self.options.take("new_files").map(|it| switch("new_files", &it)).transpose()?;
+        Ok((is_on == Some(true)).then_some(ChangedFiles::Fail))
+    }
+
+    /// PostgreSQL's `ON_ERROR ignore` would lose rows, so it needs a table for them.
+    fn rejects(&mut self) -> Result<Option<Rejects>> {
+        let invalid = |message| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
+        let (ignores, limit) =
+            (self.options.take_if("on_error", "ignore"), self.options.take("reject_limit"));
+        let limit = limit.map(|it| it.parse().map_err(|_| invalid("REJECT_LIMIT must be a count")));
+        match (self.rejects.take(), limit.transpose()?) {
+            (Some(_), _) if self.options.take_if("on_error", "stop") => {
+                Err(invalid("ON_ERROR stop contradicts REJECTS"))
+            }
+            (Some(table), limit) => Ok(Some(Rejects { table, limit, earlier: 0 })),
+            (None, None) if !ignores => Ok(None),
+            (None, _) => Err(invalid("COPY drops no row without keeping it").with_hint(
+                "Add REJECTS and a name for a table of bad rows, as in (REJECTS scans_rejects).",
+            )),
+        }
+    }
+
+    /// Unless an option names the format, the location's extension does.
+    fn for_files(mut self, location: &str) -> Result<(Format, ForcedColumns)> {
+        let location = location.to_lowercase();
+        let by_name = extension(location.strip_suffix(".gz").unwrap_or(&location));
+        let name = self.format.take().unwrap_or(by_name.unwrap_or("parquet").into());
+        let format = match &*name {
+            "csv" | "tsv" | "text" | "json" | "jsonl" | "ndjson" => {
+                Format::Csv(self.dialect(&name)?)
+            }
+            "parquet" | "parq" | "pq" => Format::default(),
+            other => {
+                let message = format!("COPY format \"{other}\" is not supported for files");
+                return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                    .with_hint("Add (FORMAT csv), (FORMAT json) or (FORMAT parquet)."));
+            }
+        };
+        self.options.finish().map(|()| (format, self.forced))
     }
 
     fn dialect(&mut self, format: &str) -> Result<Csv> {
@@ -211,7 +290,11 @@ impl Given {
 }
 
 /// Names with their values, in brackets or as PostgreSQL's older words without.
-fn options(parser: &mut Parser, forced: &mut ForcedColumns) -> Result<Vec<(String, String)>> {
+fn options(
+    parser: &mut Parser,
+    forced: &mut ForcedColumns,
+    rejects: &mut Option<ObjectName>,
+) -> Result<Vec<(String, String)>> {
     if parser.parse_keywords(&[K::PARTITIONED, K::BY]) {
         let message = "COPY does not write partitions";
         return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
@@ -226,7 +309,10 @@ fn options(parser: &mut Parser, forced: &mut ForcedColumns) -> Result<Vec<(Strin
         let stands_alone = !is_list || ends(parser) || parser.peek_token() == Token::Comma;
         match &*name {
             "csv" | "binary" if stands_alone => given.push(("format".into(), name)),
-            "header" | "freeze" if stands_alone => given.push((name, "true".into())),
+            "header" | "freeze" | "new_files" if stands_alone => given.push((name, "true".into())),
+            "rejects" if rejects.is_none() => {
+                *rejects = Some(parser.parse_object_name(false).map_err(syntax)?);
+            }
             "force_null" => forced.null.extend(columns(parser)?),
             "force_not_null" => forced.not_null.extend(columns(parser)?),
             "force" if parser.parse_keyword(K::NULL) => forced.null.extend(columns(parser)?),

@@ -20,7 +20,7 @@ const INSTEAD: [(&[&str], &str); 14] = [
     (&["POLICY"], "Grant a view that shows only the rows that its reader may see."),
     (&["LISTEN", "NOTIFY"], "Poll a table."),
     (&["LOCK"], "No statement needs a lock. A transaction that conflicts fails with 40001."),
-    (&["FOREIGN", "SERVER", "ATTACH", "STAGE"], "Read files with CREATE EXTERNAL TABLE."),
+    (&["FOREIGN", "SERVER", "STAGE"], "Read files with CREATE EXTERNAL TABLE."),
     (&["SUMMARIZE"], "DESCRIBE shows the columns. Ask for min, max and count of each."),
     (&["REINDEX", "OPTIMIZE"], "VACUUM rewrites a table's files."),
     (

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use futures::FutureExt;
 use pivotwell_catalog::Scope;
-use pivotwell_protocol::{Result, SqlState, Term};
+use pivotwell_protocol::{Error, Result, SqlState, Term};
 
 use super::log::log_changes;
 use super::remaking::Suspects;
@@ -16,11 +16,12 @@ use super::retry::Try;
 use super::{Kind, Transaction};
 use crate::session::commit::{self, MOST_TRIES, back_off};
 use crate::session::statement::Command;
+use crate::session::writes::Unrecorded;
 use crate::session::{Outcome, Parameter, Session, Statement};
 use crate::storage::{CommitResult, Retry, Write};
 
 /// How far a transaction had come before a statement.
-struct Edits {
+pub struct Edits {
     count: usize,
     /// With its position.
     last_write: Option<(usize, Weak<Write>)>,
@@ -50,6 +51,7 @@ impl Session {
         let writes_alone = is_alone && matches!(statement.command, Command::Write { .. });
         let (_writer, is_busy) = writes_alone.then(|| self.engine.gathering.count_writer()).unzip();
         let gathers = is_busy.is_some_and(|it| self.variables.gather_inserts.or(it));
+        let earlier_writes = self.transaction.as_ref().map_or(0, |it| it.uncommitted.terms.len());
         let mut tries = 0;
         loop {
             let began = Instant::now();
@@ -97,12 +99,7 @@ impl Session {
                 // A commit has itself told the history that the query finished.
                 Some(write) if commits => drop(write.record(outcome.as_ref().err()).await),
                 Some(write) => {
-                    if let Some(transaction) = self.transaction.as_mut().filter(|_| outcome.is_ok())
-                    {
-                        transaction.uncommitted.terms.push(write.record.owned.term);
-                        transaction.tables.catalog().note_uncommitted(write.record.owned.term);
-                    }
-                    let recorded = write.record_or_fail(outcome.as_ref().err()).await;
+                    let recorded = self.record_uncommitted(write, outcome.as_ref().err()).await;
                     outcome = outcome.and_then(|it| recorded.map(|()| it));
                 }
                 None => {}
@@ -127,18 +124,39 @@ impl Session {
             if !outcome.as_ref().is_err_and(|error| tried.may_run_again(error)) {
                 return outcome;
             }
+            if let Some(transaction) = &mut self.transaction {
+                transaction.uncommitted.roll_back_to(earlier_writes).await;
+            }
             back_off(&self.interrupt, began.elapsed(), tries).await?;
         }
     }
 
-    fn edits_so_far(&self) -> Edits {
+    /// Tells the history how a write has ended that has not committed.
+    async fn record_uncommitted(&mut self, write: Unrecorded, error: Option<&Error>) -> Result<()> {
+        if let Some(transaction) = self.transaction.as_mut().filter(|_| error.is_none()) {
+            transaction.uncommitted.terms.push(write.record.owned.term);
+            transaction.tables.catalog().note_uncommitted(write.record.owned.term);
+        }
+        write.record_or_fail(error).await
+    }
+
+    /// For a statement that makes several writes, after each but the last.
+    pub(in crate::session) async fn record_step(&mut self) -> Result<()> {
+        let Some(write) = self.unrecorded.take() else { return Ok(()) };
+        self.record_uncommitted(write, None).await
+    }
+
+    pub(in crate::session) fn edits_so_far(&self) -> Edits {
         let writes = self.transaction.as_ref().map_or(&[][..], |it| &it.writes);
         let last_write = writes.last().map(|it| (writes.len() - 1, Arc::downgrade(it)));
         Edits { count: self.tables().catalog().savepoint(), last_write }
     }
 
     /// Takes back what the last statement has changed, unless it has let go of earlier files.
-    fn undo_since(&mut self, Edits { count, last_write }: Edits) -> Result<bool> {
+    pub(in crate::session) fn undo_since(
+        &mut self,
+        Edits { count, last_write }: Edits,
+    ) -> Result<bool> {
         let Some(Transaction { tables, writes, .. }) = &mut self.transaction else {
             return Ok(false);
         };

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use pivotwell_dialect::Json;
 use pivotwell_formats::csv::{Candidates, Records, members_of, string_in};
 use pivotwell_formats::storage::to_error;
-use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
+use pivotwell_protocol::{BadRows, Csv, Error, File, Result, SqlState};
 
 use super::{FILES_AT_ONCE, MOST_SURVEYED_FILES, SURVEYED_BYTES, folders, some_of};
 use crate::tables::access::Places;
@@ -93,7 +93,11 @@ async fn survey(file: Arc<File>, bytes: u64, csv: Csv, places: Arc<Places>) -> R
         (Records::new(&csv, file.clone(), places.open(&file)?), Keys::default());
     while records.fill().await.map_err(to_error)? {
         while let Some(record) = records.take() {
-            for (key, value) in members_of(&record, &file)?.unwrap_or_default() {
+            let members = match members_of(&record, &file) {
+                Err(_) if csv.bad_rows != BadRows::Fail => None,
+                members => members?,
+            };
+            for (key, value) in members.unwrap_or_default() {
                 let (values, string) = (keys.entry(&key)?, string_in(value));
                 values.see(match value.get().as_bytes().first() {
                     Some(b'n') => continue,

@@ -1,144 +1,140 @@
-//! Logs in at a REST catalog, and holds each request to the addresses that it may go to.
+//! The token for a REST catalog, and the addresses that it may go to.
 //!
-//! A catalog's configuration may give another address and a prefix for all later requests, which
-//! carry the token, and another server to send the credential to. So each request is judged by its
-//! final URL, just before the token is added.
+//! A catalog's configuration may give another address and a prefix for all later requests, which carry the
+//! token. So each request is judged by its final URL. Only the operator says where a credential goes.
 
-use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use async_trait::async_trait;
-use iceberg::ErrorKind;
-use iceberg_catalog_rest::{
-    AuthManager, AuthSession, HttpClient, HttpRequest, NoopAuthManager, OAuth2Manager,
-};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
+use pivotwell_formats::storage::own_files;
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::Deserialize;
+use tokio::sync::Mutex;
 use url::Url;
 
 use crate::tables::access::{Places, catalog_url, is_below};
 
-type Properties = HashMap<String, String>;
-type Secrets = Vec<(&'static str, Option<String>)>;
-
-const TOKEN_SERVER: &str = "oauth2-server-uri";
-/// The catalog's properties that come from the coordinator's environment.
-const SECRETS: [(&str, &str); 4] = [
-    ("token", "PIVOTWELL_ICEBERG_TOKEN"),
-    ("credential", "PIVOTWELL_ICEBERG_CREDENTIAL"),
-    (TOKEN_SERVER, "PIVOTWELL_ICEBERG_OAUTH2_SERVER_URI"),
-    ("scope", "PIVOTWELL_ICEBERG_SCOPE"),
-];
 /// The addresses of the catalog that the secrets are for, with commas between them.
 const OWNER_OF_SECRETS: &str = "PIVOTWELL_ICEBERG_CATALOG";
 
-/// Where the requests for one table may go.
-#[derive(Clone)]
-pub struct Reach {
+pub struct Login {
     places: Arc<Places>,
-    /// If they carry secrets: the addresses of the catalog that those are for.
-    only: Option<Vec<Url>>,
+    /// `None` if its requests carry no secret.
+    secrets: Option<Secrets>,
+    /// With when to get the next.
+    issued: Mutex<Option<(String, Option<Instant>)>>,
 }
 
-impl Reach {
+/// From the coordinator's environment.
+struct Secrets {
+    owner: Vec<Url>,
+    token: Option<String>,
+    /// Read for each request, since another program renews it.
+    token_file: Option<PathBuf>,
+    /// `client-id:secret`, or only the secret.
+    credential: Option<String>,
+    token_server: String,
+    scope: String,
+}
+
+/// An OAuth server's answer.
+#[derive(Deserialize)]
+pub struct Issued {
+    access_token: String,
+    expires_in: Option<u32>,
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(format!("PIVOTWELL_ICEBERG_{name}")).ok().filter(|it| !it.is_empty())
+}
+
+/// SQL must not read the token's file, even under an allowed path.
+pub fn reserve_token_file() {
+    own_files::reserve(variable("TOKEN_FILE").map(PathBuf::from));
+}
+
+impl Login {
     /// For the catalog at `url`, with the secrets if they are that catalog's. Unless the operator has
     /// said whose they are, they are those of the only allowed catalog, and else nobody's.
-    pub fn of(url: &str, places: Arc<Places>) -> Result<(Self, Secrets)> {
-        let owner: Vec<_> = match std::env::var(OWNER_OF_SECRETS).ok().filter(|it| !it.is_empty()) {
+    pub fn of(url: &str, places: Arc<Places>) -> Result<Self> {
+        let owner: Vec<_> = match variable("CATALOG") {
             Some(listed) => listed.split(',').map(catalog_url).try_collect().map_err(|error| {
                 error.with_detail(format!("It is in the variable {OWNER_OF_SECRETS}."))
             })?,
             None => places.only_catalog().into_iter().cloned().collect(),
         };
-        let secrets = SECRETS.map(|(key, variable)| (key, std::env::var(variable).ok()));
-        let url = catalog_url(url)?;
+        let (own, given) = (catalog_url(url)?, ["TOKEN", "TOKEN_FILE", "CREDENTIAL"].map(variable));
         let has_secrets =
-            secrets.iter().any(|it| it.1.is_some()) && owner.iter().any(|it| is_below(&url, it));
-        let secrets = if has_secrets { secrets.into() } else { Vec::new() };
-        Ok((Self { places, only: has_secrets.then_some(owner) }, secrets))
+            given.iter().any(Option::is_some) && owner.iter().any(|it| is_below(&own, it));
+        let [token, token_file, credential] = given;
+        let secrets = has_secrets.then(|| Secrets {
+            owner,
+            token,
+            token_file: token_file.map(PathBuf::from),
+            credential,
+            token_server: variable("OAUTH2_SERVER_URI").unwrap_or(format!("{url}/v1/oauth/tokens")),
+            scope: variable("SCOPE").unwrap_or("catalog".into()),
+        });
+        Ok(Self { places, secrets, issued: Mutex::default() })
     }
 
-    pub fn check(&self, request: &str) -> Result<()> {
-        let address = request.split(['?', '#']).next().unwrap_or_default();
-        self.places.catalog(address)?;
-        let url = catalog_url(address)?;
+    pub fn check(&self, request: &Url) -> Result<()> {
+        let misled = |refusal: Error| {
+            refusal.with_detail("The catalog's configuration or the table's name leads there.")
+        };
+        let address = request.as_str().split(['?', '#']).next().unwrap_or_default();
+        let url =
+            self.places.catalog(address).and_then(|_| catalog_url(address)).map_err(misled)?;
         // Some servers decode `..%2f`, or drop the `;` of `..;/`, before they follow the path.
         let path = percent_decode_str(url.path()).decode_utf8_lossy();
         let climbs = path.split(['/', '\\', ';']).contains(&"..");
-        if !climbs && self.only.as_ref().is_none_or(|it| it.iter().any(|it| is_below(&url, it))) {
+        let is_owner = |it: &Secrets| it.owner.iter().any(|it| is_below(&url, it));
+        if !climbs && self.secrets.as_ref().is_none_or(is_owner) {
             return Ok(());
         }
-        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {url}"))
-            .with_hint(format!(
-                "A catalog's token goes only to the addresses in {OWNER_OF_SECRETS}."
-            )))
-    }
-}
-
-/// Either a way to log in, or a session of it.
-pub struct Login<T = Box<dyn AuthManager>> {
-    reach: Reach,
-    inner: T,
-}
-
-impl Login {
-    pub fn new(url: &str, properties: &Properties, reach: Reach) -> Self {
-        let has_login = ["token", "credential", TOKEN_SERVER].map(|it| properties.contains_key(it));
-        let server = properties.get(TOKEN_SERVER).cloned();
-        let server = server.unwrap_or_else(|| format!("{url}/v1/oauth/tokens"));
-        let inner: Box<dyn AuthManager> = match has_login.contains(&true) {
-            true => Box::new(OAuth2Manager::new(server)),
-            false => Box::new(NoopAuthManager),
-        };
-        Self { reach, inner }
+        let message = format!("permission denied for {url}");
+        Err(misled(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(format!(
+            "A catalog's token goes only to the addresses in {OWNER_OF_SECRETS}."
+        ))))
     }
 
-    fn checking(&self, session: Arc<dyn AuthSession>) -> Login<Arc<dyn AuthSession>> {
-        Login { reach: self.reach.clone(), inner: session }
-    }
-}
-
-#[async_trait]
-impl AuthManager for Login {
-    async fn init_session(
+    /// For the next request, after the catalog has `refused` one, if it has. `exchange` posts a form to a server.
+    pub async fn token<Exchange>(
         &self,
-        client: &HttpClient,
-        properties: &Properties,
-    ) -> iceberg::Result<Box<dyn AuthSession>> {
-        Ok(Box::new(self.checking(self.inner.init_session(client, properties).await?.into())))
-    }
-
-    async fn catalog_session(
-        &self,
-        client: &HttpClient,
-        properties: &Properties,
-    ) -> iceberg::Result<Arc<dyn AuthSession>> {
-        // The credential may be exchanged at the configured address before any request is judged.
-        self.reach.check(properties.get("uri").map_or("", |it| it)).map_err(misled)?;
-        // Only the operator says where the credential goes.
-        let mut properties = properties.clone();
-        properties.remove(TOKEN_SERVER);
-        Ok(Arc::new(self.checking(self.inner.catalog_session(client, &properties).await?)))
-    }
-}
-
-#[async_trait]
-impl AuthSession for Login<Arc<dyn AuthSession>> {
-    async fn authenticate(&self, request: &mut HttpRequest) -> iceberg::Result<()> {
-        self.reach.check(request.url_str()).map_err(misled)?;
-        self.inner.authenticate(request).await
-    }
-}
-
-fn misled(refusal: Error) -> iceberg::Error {
-    let refusal =
-        refusal.with_detail("The catalog's configuration or the table's name leads there.");
-    iceberg::Error::new(ErrorKind::Unexpected, "not allowed").with_source(refusal)
-}
-
-impl<T: std::fmt::Debug> std::fmt::Debug for Login<T> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("Login").field(&self.inner).finish()
+        refused: Option<&String>,
+        exchange: impl FnOnce(String, Vec<(&'static str, String)>) -> Exchange,
+    ) -> Result<Option<String>>
+    where
+        Exchange: Future<Output = Result<Issued>>,
+    {
+        let Some(secrets) = &self.secrets else { return Ok(None) };
+        if let Some(path) = &secrets.token_file {
+            let text = tokio::fs::read_to_string(path).await.map_err(|cause| {
+                let message = format!("could not read PIVOTWELL_ICEBERG_TOKEN_FILE: {cause}");
+                Error::new(SqlState::IO_ERROR, message)
+            });
+            return Ok(Some(text?.trim().into()));
+        }
+        let Some(credential) = &secrets.credential else { return Ok(secrets.token.clone()) };
+        let mut issued = self.issued.lock().await;
+        let first = secrets.token.clone().map(|it| (it, None));
+        let known = issued.clone().or(first).filter(|(token, renew_at)| {
+            Some(token) != refused && renew_at.is_none_or(|it| Instant::now() < it)
+        });
+        if let Some((token, _)) = known {
+            return Ok(Some(token));
+        }
+        let (id, secret) =
+            credential.split_once(':').map_or((None, &**credential), |it| (Some(it.0), it.1));
+        let form = [("grant_type", "client_credentials"), ("client_secret", secret)].into_iter();
+        let form = form.chain([("scope", &*secrets.scope)]).chain(id.map(|it| ("client_id", it)));
+        let (asked_at, form) = (Instant::now(), form.map(|it| (it.0, it.1.into())).collect());
+        let Issued { access_token, expires_in } =
+            exchange(secrets.token_server.clone(), form).await?;
+        let renew_at = expires_in.map(|it| asked_at + Duration::from_secs(it.into()) * 4 / 5);
+        Ok(Some(issued.insert((access_token, renew_at)).0.clone()))
     }
 }

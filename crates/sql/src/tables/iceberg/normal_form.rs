@@ -225,12 +225,9 @@ fn joined(header: HashMap<String, Avro>, records: &[u8]) -> Outcome<Bytes> {
 /// The first version of the format never removes a partition field, and the crate insists that the
 /// column of each still exists. It does so only for the partitioning of new files, which a reader can
 /// do without. It also wants sequence numbers of snapshots that are older than those, and to know
-/// every transform. The answer is to be had only from the text of the error.
-pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<TableMetadata>> {
-    let text = cause.to_string();
-    let mut answers = serde_json::Deserializer::from_str(text.split_once("json: ")?.1).into_iter();
-    let mut answer: Value = answers.next()?.ok()?;
-    let metadata = answer.get_mut("metadata")?.as_object_mut()?;
+/// every transform.
+pub fn rejected_metadata(mut metadata: Value) -> Option<TableMetadata> {
+    let metadata = metadata.as_object_mut()?;
     metadata.insert("default-spec-id".into(), FIRST_SPARE_ID.into());
     let unpartitioned = json!({ "spec-id": FIRST_SPARE_ID, "fields": [] });
     metadata.get_mut("partition-specs")?.as_array_mut()?.push(unpartitioned);
@@ -250,7 +247,7 @@ pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<Ta
     for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
         snapshot.entry("sequence-number").or_insert(0.into());
     }
-    Some(serde_json::from_value(std::mem::take(metadata).into()))
+    serde_json::from_value(std::mem::take(metadata).into()).ok()
 }
 
 /// `None` if the crate does not know it.

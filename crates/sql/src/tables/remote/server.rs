@@ -14,8 +14,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
 use pivotwell_catalog::{
-    Directory, DirectoryUpdate, Layout, PastName, Reading, Statistics, Table, Views, WholeRead,
-    conflict,
+    Directory, DirectoryUpdate, Layout, LoadHistory, PastName, Reading, Statistics, Table, Views,
+    WholeRead, conflict,
 };
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
@@ -29,7 +29,7 @@ use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQ
 use crate::lower::Lowered;
 use crate::system;
 use crate::tables::load::{NAMELESS, pin_uploaded};
-use crate::tables::{PinnedTable, Selection, Tables};
+use crate::tables::{ChosenFiles, PinnedTable, Selection, Tables};
 use pivotwell_executor::program::{Program, SentTable};
 
 /// A process that has been sent more tables than this, with their samples, forgets them all.
@@ -64,6 +64,10 @@ pub struct TableServer {
     pub listings: Option<Arc<Listings>>,
     /// What the statement loads from its client.
     pub uploaded: Vec<File>,
+    /// Or from a location.
+    pub chosen: Option<Arc<ChosenFiles>>,
+    /// That of the earlier version of a table that was last asked for.
+    pub past_loads: Option<LoadHistory>,
 }
 
 impl TableServer {
@@ -82,6 +86,8 @@ impl TableServer {
             views: Arc::default(),
             listings: None,
             uploaded: Vec::new(),
+            chosen: None,
+            past_loads: None,
         }
     }
 
@@ -123,12 +129,16 @@ impl TableServer {
         let (tables, catalog) = (self.tables.clone(), self.tables.catalog().clone());
         let encoded = match question {
             Question::Pin(names) => encode(self.pin(&names, sent).await),
-            Question::PinFiles(definition) => {
-                encode(tables.pin_files(definition).await.map(|files| self.hold(files, sent)))
-            }
+            Question::PinFiles(definition) => encode(
+                tables
+                    .pin_files(definition, self.chosen.clone())
+                    .await
+                    .map(|files| self.hold(files, sent)),
+            ),
             Question::PinUploaded(definition) => {
                 encode(pin_uploaded(definition, &self.uploaded).map(|files| self.hold(files, sent)))
             }
+            Question::Discover(names) => encode(tables.discover(names).await),
             Question::Changes => encode(self.changes(sent)),
             Question::Select(scans) => encode(self.select(scans, link).await),
             Question::Grow(names) => encode(self.grow(names).await),
@@ -189,9 +199,10 @@ impl TableServer {
         }
     }
 
-    fn past(&self, name: &str) -> Result<[(Table, Layout); 2]> {
+    fn past(&mut self, name: &str) -> Result<[(Table, Layout); 2]> {
         let name = PastName::parse(name).ok_or_else(|| Error::internal("a name has no time"))?;
         let (today, past) = self.tables.past(&name)?;
+        self.past_loads = Some(LoadHistory { table: past.table.id, revision: past.revision });
         let layout = self.tables.catalog().layout(&today)?.ok_or_else(|| conflict(&name.table))?;
         let both = [(Table::clone(&today), layout), (past.table, past.layout)];
         Ok(both
