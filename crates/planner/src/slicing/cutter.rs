@@ -26,6 +26,8 @@ const MOST_UNITS: usize = 65_536;
 const MOST_THINNING: f64 = 1024.0;
 /// In a small scan, a file is kept in one piece if it has at most this share of a slice's rows.
 const SMALL_FILE: f64 = 0.125;
+/// Homes of one disk share a slice only if each has less than this share of a slice's rows.
+const SMALL_HOME: f64 = 0.125;
 /// A window has at most so many slices for each group of homes that the last one met. In a large load
 /// each disk has long runs of rows, and a longer window would only give the same few disks more slices.
 const SLICES_A_GROUP: usize = 4;
@@ -353,9 +355,11 @@ impl Cutter {
         if !window.units.is_empty() {
             self.groups_in_last_window = window.units.len();
         }
-        let packed = window.units.into_values().flat_map(|mut units| {
-            // Those that share their second holder go together, so that it can take the slice over.
-            units.sort_by_key(|unit| window.is_by_homes.then_some(unit.home));
+        let homes = window.units.into_values().flat_map(|units| match window.is_by_homes {
+            true => by_home(units, window.rows_a_slice),
+            false => vec![units],
+        });
+        let packed = homes.flat_map(|units| {
             // Each window of a long scan would otherwise leave a small slice over for each home.
             let rows: f64 = units.iter().map(Unit::rows).sum();
             let even = rows / (rows / window.rows_a_slice).round().max(1.0);
@@ -406,6 +410,17 @@ impl Window {
             divide(group, parts as u64).for_each(&mut add);
         }
     }
+}
+
+/// Separates the units of one disk by their second holders. One that took over a slice of several homes
+/// would read the others' files, and their partners in a join in place, from the disk that is late.
+fn by_home(mut units: Vec<Unit>, rows_a_slice: f64) -> Vec<Vec<Unit>> {
+    units.sort_by_key(|unit| unit.home);
+    let is_large =
+        |home: &&[Unit]| home.iter().map(Unit::rows).sum::<f64>() >= SMALL_HOME * rows_a_slice;
+    let (large, small): (Vec<_>, Vec<_>) =
+        units.chunk_by(|a, b| a.home == b.home).partition(is_large);
+    large.into_iter().map(<[Unit]>::to_vec).chain([small.concat()]).collect()
 }
 
 fn extend_ranges(ranges: &mut Vec<Range<u64>>, next: Range<u64>) {
