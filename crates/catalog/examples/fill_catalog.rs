@@ -13,7 +13,8 @@ use arrow::datatypes::Schema;
 use itertools::Itertools;
 use pivotwell_catalog::{Catalog, Change, Checked, Commit, Scope, Statistics};
 use pivotwell_protocol::{
-    Bytes, DiskId, EpochId, FieldId, File, FileId, Holder, NEIGHBOURS, Rows, Span, Stored, WriteId,
+    Bytes, DiskId, EpochId, FieldId, File, FileId, Holder, Rows, Span, Stored, WriteId,
+    neighbour_distances,
 };
 use pivotwell_runtime::zones;
 use pivotwell_snapshot::{
@@ -62,7 +63,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         });
         for (number, shape) in numbers.into_iter().zip(shapes) {
             let (id, own) = (FileId { write, part: rand::random() }, number as usize);
-            let other = own + 1 + id.part as usize % NEIGHBOURS.min(disks.len() - 1);
+            let distances = neighbour_distances(disks.len() - 1);
+            let other = own + distances[id.part as usize % distances.len()];
             let holders = Vec::from([own, other].map(|at| disks[at % disks.len()].clone()));
             for holder in &holders {
                 writeln!(inventory, "{} {id} {}", holder.disk.0, size.0)?;

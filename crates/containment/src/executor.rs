@@ -32,6 +32,8 @@ pub struct Options {
     pub name: &'static str,
     /// How many cores it may keep busy.
     pub cores: usize,
+    /// How many threads it has beyond its width. Its jobs must then agree among themselves on who computes.
+    pub spare: usize,
     pub stack_bytes: usize,
     /// Each thread calls it before each turn.
     pub before_turn: fn(),
@@ -42,7 +44,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (before_turn, on_width) = (|| {}, Box::new(|_| {}));
-        Self { name: "sandbox", cores: 1, stack_bytes: 8 << 20, before_turn, on_width }
+        Self { name: "sandbox", cores: 1, spare: 0, stack_bytes: 8 << 20, before_turn, on_width }
     }
 }
 
@@ -167,9 +169,9 @@ impl Drop for Executor {
 }
 
 impl Shared {
-    /// Starts threads, or has some end after their turns, until there are `width`.
+    /// Starts threads, or has some end after their turns, until there are enough for this `width`.
     pub fn resize(self: &Arc<Self>, width: usize) -> io::Result<()> {
-        let mut threads = self.threads.lock();
+        let (mut threads, width) = (self.threads.lock(), width + self.options.spare);
         self.surplus.store(threads.len().saturating_sub(width), Relaxed);
         while threads.len() < width {
             // A few dozen bytes, for which a signal handler needs no lock.

@@ -119,6 +119,8 @@ pub struct Task {
     pub build_files: Vec<crate::BuildFiles>,
     /// The query's rank in line. The soonest due computes first: see [`Precedence`](crate::Precedence).
     pub due: Duration,
+    /// The slot time that the coordinator expects it to take.
+    pub expected: Duration,
     /// An earlier attempt was [fatal](Failure::Fatal), so this one is to have the worker to itself.
     pub alone: bool,
     /// A guess at how many tasks will each read a part of its outputs. It changes only their layout.

@@ -11,17 +11,22 @@ const LATEST: Duration = Duration::from_secs(10);
 /// coordinator. An attempt that never ends has reached [`LATEST`] after 0.6 s.
 const FALLING_BACK: f64 = 50.0;
 
+/// A worker may be several times slower than the usual one, and have two of a query's tasks for each slot.
+const EXPECTED_AT_MOST: u32 = 8;
+
 /// A query's standing on one worker.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Precedence {
     due: Duration,
+    /// What it may compute before that is a surprise to its coordinator.
+    foreseen: Duration,
     computed: Duration,
 }
 
 impl Precedence {
-    /// `due` is that of the query's latest [task](crate::Task::due).
-    pub fn new(due: Duration) -> Self {
-        Self { due, computed: Duration::ZERO }
+    /// Both are those of the query's latest [task](crate::Task::due).
+    pub fn new(due: Duration, expected: Duration) -> Self {
+        Self { due, foreseen: expected.saturating_mul(EXPECTED_AT_MOST), computed: Duration::ZERO }
     }
 
     /// Takes an [`Order::Due`](crate::Order::Due), which knows nothing of what has been computed.
@@ -37,8 +42,9 @@ impl Precedence {
     /// The least computes first. A coordinator learns what a task costs only when it ends, so a
     /// query that was taken for short loses its place here.
     pub fn rank(&self) -> Duration {
+        let surprise = self.computed.saturating_sub(self.foreseen);
         let overrun =
-            self.computed.mul_f64(1.0 + FALLING_BACK * self.computed.as_secs_f64().powi(2));
+            self.computed + surprise.mul_f64(FALLING_BACK * surprise.as_secs_f64().powi(2));
         self.due.max(overrun.min(LATEST))
     }
 }
@@ -49,13 +55,22 @@ mod tests {
 
     #[test]
     fn a_query_of_a_minute_goes_ahead_of_one_of_an_hour() {
-        let [minute, hour] = [60, 3600].map(|it| Precedence::new(Duration::from_secs(it)));
+        let [minute, hour] =
+            [60, 3600].map(|it| Precedence::new(Duration::from_secs(it), Duration::ZERO));
         assert!(minute.rank() < hour.rank());
     }
 
     #[test]
+    fn a_task_that_takes_about_as_long_as_expected_keeps_its_place() {
+        let mut first = Precedence::new(Duration::from_secs(3), Duration::from_millis(300));
+        first.charge(Duration::from_secs(1), 1);
+        assert_eq!(first.rank(), Duration::from_secs(3));
+    }
+
+    #[test]
     fn a_task_that_was_taken_for_short_soon_ranks_with_the_longest() {
-        let (mut endless, report) = (Precedence::default(), Precedence::new(LATEST));
+        let (mut endless, report) =
+            (Precedence::default(), Precedence::new(LATEST, Duration::ZERO));
         endless.charge(Duration::from_millis(100), 1);
         assert!(endless.rank() < report.rank());
         endless.charge(Duration::from_millis(500), 1);

@@ -83,9 +83,15 @@ pub struct Holder {
     pub zone: Option<String>,
 }
 
-/// A file's copies lie on disks that are this close to each other, in the order of their ids and
-/// leaving out those of the same zone. So few pairs of disks share a file, however many there are.
-pub const NEIGHBOURS: usize = 3;
+/// How many places after a disk its three *neighbours* lie, among so many `others`. Those are in the order
+/// of their ids, leaving out the disks of its zone. A file's copies lie on neighbours, so few pairs of disks
+/// share a file, however many there are.
+///
+/// In a large ring they are far apart. Were they adjacent, a run of slow workers could pass work on only at
+/// its ends, however long it was.
+pub fn neighbour_distances(others: usize) -> &'static [usize] {
+    if others >= 48 { &[1, 7, 24] } else { &[1, 2, 3][..others.min(3)] }
+}
 
 impl Holder {
     pub fn shares_a_zone_with(&self, other: &Self) -> bool {
@@ -106,8 +112,9 @@ pub fn around(holder: &Holder, disks: &[Arc<Holder>], turn: usize) -> Vec<Arc<Ho
     let others = after.iter().chain(before).filter(|it| it.disk != holder.disk).cloned();
     let (same_zone, mut ring): (Vec<_>, Vec<_>) =
         others.partition(|it| it.shares_a_zone_with(holder));
-    let neighbours = NEIGHBOURS.min(ring.len());
-    ring[..neighbours].rotate_left(turn % neighbours.max(1));
+    let distances = neighbour_distances(ring.len());
+    (0..).zip(distances).for_each(|(nth, distance)| ring[nth..*distance].rotate_right(1));
+    ring[..distances.len()].rotate_left(turn % distances.len().max(1));
     [ring, same_zone].concat()
 }
 

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use pivotwell_protocol::{Bytes, DiskId, FileId, Health, Inventory, NEIGHBOURS};
+use pivotwell_protocol::{Bytes, DiskId, FileId, Health, Inventory, neighbour_distances};
 
 use crate::{FileIndex, Placement};
 
@@ -414,7 +414,7 @@ impl<'a> Round<'a> {
         present.map(|(load, disk)| (load.sending, disk)).min().map(|(_, disk)| disk)
     }
 
-    /// The disks that could take a copy, nearest on either side to the first of those that are
+    /// The disks that could take a copy: the neighbours on either side of the first of those that are
     /// `staying`, and `apart` from all of them. A file's only copy may go anywhere.
     fn neighbours(
         &self,
@@ -433,7 +433,11 @@ impl<'a> Round<'a> {
         };
         let (before, after) = self.ring.split_at(self.ring.partition_point(|disk| disk < first));
         let round_the_ring = || after.iter().chain(before).copied().filter(fits);
-        round_the_ring().take(NEIGHBOURS).chain(round_the_ring().rev().take(NEIGHBOURS)).collect()
+        let distances = neighbour_distances(self.ring.len().saturating_sub(1)).iter();
+        let ahead = distances.clone().filter_map(|distance| round_the_ring().nth(distance - 1));
+        ahead
+            .chain(distances.filter_map(|distance| round_the_ring().nth_back(distance - 1)))
+            .collect()
     }
 
     /// Of those that may be given another copy now.

@@ -146,6 +146,11 @@ impl Shares {
         self.accounts.insert(query, Account { user, opened_at: self.totals, ..Account::default() });
     }
 
+    /// How many queries are open.
+    pub fn count(&self) -> usize {
+        self.accounts.len()
+    }
+
     /// A number that stands for its user, while the query is open.
     pub fn user(&self, query: QueryId) -> Option<usize> {
         self.accounts.get(&query).map(|account| account.user)

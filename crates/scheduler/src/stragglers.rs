@@ -19,7 +19,6 @@ use crate::workers::Worker;
 const SHORTEST_STRAGGLER: Duration = Duration::from_millis(60);
 /// A straggler is raced only if it has this many times more to go than a new attempt would take.
 const SPECULATION_SPEEDUP: f64 = 1.25;
-const SPEEDUP_ON_A_HOLDER: f64 = 1.5;
 /// An attempt that has taken this many times the usual is raced, however close to its end it seems.
 const OVERDUE: f64 = 2.0;
 /// How much of the usual time must pass before an attempt's progress says anything.
@@ -85,6 +84,13 @@ impl StageEntry {
         (total > 0.0).then(|| total * self.slices[slice].weight / self.timing.weight)
     }
 
+    /// The slot time that `slice` should take on a usual worker.
+    pub fn expected(&self, slice: usize, cx: &Context<'_>) -> Duration {
+        let measured = self.usual(slice, self.timing.busy.as_secs_f64());
+        let measured = measured.and_then(|it| Duration::try_from_secs_f64(it).ok());
+        measured.unwrap_or_else(|| cx.workers.cost_calibration.expect(self.stage.usual))
+    }
+
     /// The most that a slice should take, if none has committed and it is too small for a needless
     /// speculative attempt to matter.
     fn guess(&self, cx: &Context<'_>) -> Option<f64> {
@@ -115,8 +121,7 @@ impl StageEntry {
         if self.timing.commits > 0 && self.locality.is_held(attempt.slice) {
             let holders = self.holders(cx, is_usable);
             if let Some((left, other)) = holders.race_between(attempt) {
-                let gains =
-                    left > other * SPEEDUP_ON_A_HOLDER && holders.outlasts_stage(left - other);
+                let gains = left > other * SPECULATION_SPEEDUP && holders.outlasts_stage(left);
                 return gains.then_some(left);
             }
         }

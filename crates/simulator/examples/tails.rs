@@ -3,7 +3,8 @@
 //! the 999 real machines in `journal/work-stays-with-its-holders.md`.
 //!
 //! The play `alone` runs such joins one at a time. `steady` does so with no machine slower than half of
-//! the fastest, and `cheap` where sending costs little.
+//! the fastest, `cheap` where sending costs little, and `uneven` with attempts whose costs vary. With 36000000
+//! rows on 240 machines, that has the slices and the tails of `journal/packs-and-holders-on-separate-machines.md`.
 //! `peak` is the peak hour at 60% of the cluster's capacity, and `killed`, `paused` and `slowed` are that
 //! with one worker struck after a third of the time.
 
@@ -26,7 +27,7 @@ fn main() -> ExitCode {
     let numbers: Result<Vec<u64>, _> = words.iter().skip(1).map(|word| word.parse()).collect();
     let name = words.first().map_or("", String::as_str);
     let play: Option<fn(&mut Cluster, &mut Figures)> = match name {
-        "alone" | "steady" | "cheap" => Some(alone),
+        "alone" | "steady" | "cheap" | "uneven" => Some(alone),
         "peak" => Some(|cluster, figures| peak(cluster, figures, None)),
         "killed" => Some(|cluster, figures| peak(cluster, figures, Some(Fault::Kill))),
         "paused" => Some(|cluster, figures| peak(cluster, figures, Some(Fault::Pause(PEAK / 9)))),
@@ -35,7 +36,7 @@ fn main() -> ExitCode {
     };
     let (Some(play), Ok(&[workers, slots, rows_a_slot, seeds])) = (play, numbers.as_deref()) else {
         eprintln!(
-            "usage: tails alone|steady|cheap|peak|killed|paused|slowed WORKERS SLOTS ROWS_A_SLOT SEEDS"
+            "usage: tails alone|steady|cheap|uneven|peak|killed|paused|slowed WORKERS SLOTS ROWS_A_SLOT SEEDS"
         );
         return ExitCode::FAILURE;
     };
@@ -43,6 +44,9 @@ fn main() -> ExitCode {
         Hardware { slots: slots as u32, has_laggards: name != "steady", ..Hardware::RENTED };
     if name == "cheap" {
         hardware = Hardware { sending_over_scanning: 0.2, call: 0.1e6, ..hardware };
+    }
+    if name == "uneven" {
+        hardware = Hardware { work_cost: 2.0, unevenness: 0.3, ..hardware };
     }
     let (workers, rows_a_worker) = (workers as u32, rows_a_slot * slots);
     figures::print(

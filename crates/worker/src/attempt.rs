@@ -179,7 +179,7 @@ impl Attempt {
         node: Arc<Node>,
         closed: CancellationToken,
     ) -> Result<Finished, Failure> {
-        self.query.due.set(self.task.due);
+        self.query.due.set(self.task.due, self.task.expected);
         let _busy = node.stored.busy();
         let (sandbox, this) = (self.sandbox.clone(), Arc::new(self));
         let work = this.clone().compute(node.clone());
@@ -241,7 +241,8 @@ impl Attempt {
         let meter = &self.progress.meter;
         let awaited = || awaited_in(&self.task.fragment, meter.waiting_step());
         let work = self.query.waits.begin(attempt).run(meter.run(self.persist(&node)), awaited);
-        let (mut outcome, busy) = node.turns.clone().run(self.query.due.clone(), work).await;
+        let (mut outcome, busy) =
+            node.turns.clone().run(self.query.due.clone(), self.task.stage, work).await;
         self.query.seats.lock().remove(&attempt);
         // A thread that was given up may get here after its query has been discarded.
         if outcome.is_err() || self.cancelled.is_cancelled() {

@@ -34,7 +34,7 @@ use crate::memory::{Budget, Governor, Pool};
 use crate::metrics::Metrics;
 use crate::terms::Terms;
 use crate::thread_priority;
-use crate::turns::Turns;
+use crate::turns::{OVERTAKING_TURNS, Turns};
 use crate::wear::WearGauge;
 
 const SLOTS_PER_NETWORK_THREAD: usize = 2;
@@ -96,7 +96,7 @@ impl Node {
         let kept = MemoryConsumer::new("kept bytes").register(&(pool.clone() as _));
         let kept = Kept::new(kept, budget.kept());
         let storages: Vec<Arc<dyn Storage>> = vec![folders.clone(), buckets.clone()];
-        let turns = Turns::new(config.slots);
+        let turns = Turns::new(budget.slots);
         Ok(Self {
             destinations: Targets {
                 own: Arc::new(Holder {
@@ -212,6 +212,7 @@ fn compute_threads(budget: Budget, turns: Arc<Turns>) -> Result<Executor> {
     let options = Options {
         name: "compute",
         cores: budget.slots,
+        spare: OVERTAKING_TURNS,
         stack_bytes: budget.stack(),
         before_turn: thread_priority::observe,
         on_width: Box::new(move |width| turns.set_width(width)),

@@ -99,6 +99,7 @@ impl Coordinator {
             is_relay: false,
             build_files: Vec::new(),
             due: Default::default(),
+            expected: Default::default(),
             query: QUERY,
             stage: StageId(0),
             attempt: AttemptId(attempt),

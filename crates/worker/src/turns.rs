@@ -4,12 +4,15 @@
 //! in [`line`], by its [`Precedence`]. So a short query's task takes a core from a long one's at once, and keeps
 //! it, whichever coordinators sent them. No core idles while an attempt could use it, and no attempt
 //! waits for ever.
+//!
+//! A turn cannot be interrupted, and one costly batch can take a tenth of a second. So an attempt that is due
+//! far sooner *overtakes* it on a spare thread, and shares the core with it until that turn ends.
 
 mod line;
 mod recent_time;
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -17,10 +20,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_containment::shield;
-use pivotwell_protocol::Precedence;
+use pivotwell_protocol::{Precedence, StageId};
 
 use self::line::{Line, Place, QueryKey, Reason};
 use self::recent_time::RecentTime;
+
+/// How many turns may overtake others at once.
+pub const OVERTAKING_TURNS: usize = 1;
+/// A turn is overtaken by one that is due so many times sooner.
+const SOONER_TO_OVERTAKE: u32 = 2;
 
 pub struct Turns {
     slots: u32,
@@ -33,9 +41,9 @@ pub struct Due(Mutex<(Precedence, RecentTime)>);
 
 #[derive(Default)]
 struct Queue {
-    /// How many attempts may be in a turn at once, and how many are.
+    /// How many attempts may be in a turn at once, and those that are, by their ranks when it began.
     width: usize,
-    taken: usize,
+    taken: BTreeSet<(Duration, u64)>,
     next_id: u64,
     attempts: HashMap<u64, Attempt>,
     line: Line,
@@ -45,6 +53,9 @@ struct Attempt {
     standing: Standing,
     waker: Waker,
     due: Arc<Due>,
+    stage: StageId,
+    /// When its last turn began.
+    rank: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,6 +77,7 @@ enum Standing {
 struct Ticket {
     turns: Arc<Turns>,
     due: Arc<Due>,
+    stage: StageId,
     id: u64,
 }
 
@@ -73,8 +85,8 @@ struct Ticket {
 struct Leaving(Arc<Ticket>);
 
 impl Due {
-    pub fn set(&self, after: Duration) {
-        self.0.lock().0 = Precedence::new(after);
+    pub fn set(&self, after: Duration, expected: Duration) {
+        self.0.lock().0 = Precedence::new(after, expected);
     }
 
     pub fn revise(&self, after: Duration) {
@@ -114,10 +126,11 @@ impl Turns {
     pub async fn run<T>(
         self: Arc<Self>,
         due: Arc<Due>,
+        stage: StageId,
         work: impl Future<Output = T>,
     ) -> (T, Duration) {
         let id = self.queue.lock().enrol();
-        let leaving = Leaving(Arc::new(Ticket { turns: self, due, id }));
+        let leaving = Leaving(Arc::new(Ticket { turns: self, due, stage, id }));
         let (ticket, waker) = (&leaving.0, Waker::from(leaving.0.clone()));
         let (mut work, mut busy) = (pin!(work), Duration::ZERO);
         std::future::poll_fn(|outer| {
@@ -142,39 +155,51 @@ impl Queue {
     }
 
     fn wait(&mut self, id: u64) {
-        let (Some(Attempt { standing, due, .. }), now) =
+        let (Some(Attempt { standing, due, stage, .. }), now) =
             (self.attempts.get_mut(&id), Instant::now())
         else {
             return;
         };
         *standing = Standing::Waiting { since: now };
-        self.line.join(due.key(), due.place(now), (now, id));
+        self.line.join(due.key(), due.place(now), (*stage, id, now));
     }
 
     /// Takes the attempt out of the line, or takes its core back after a `turn`.
     fn put_to_sleep(&mut self, id: u64, turn: Duration) {
-        let Some(Attempt { standing, due, .. }) = self.attempts.get_mut(&id) else { return };
+        let Some(Attempt { standing, due, stage, rank, .. }) = self.attempts.get_mut(&id) else {
+            return;
+        };
         match std::mem::replace(standing, Standing::Asleep) {
             Standing::Asleep => {}
-            Standing::Waiting { since } => self.line.leave(due.key(), (since, id)),
+            Standing::Waiting { since } => self.line.leave(due.key(), (*stage, id, since)),
             Standing::Called(reason) | Standing::Computing { reason, .. } => {
                 let now = Instant::now();
                 due.0.lock().1.end_turn(turn, now);
                 self.line.move_to(due.key(), due.place(now));
                 self.line.end_turn(reason, turn);
-                self.taken -= 1;
+                self.taken.remove(&(*rank, id));
             }
         }
+    }
+
+    fn next(&mut self, now: Instant) -> Option<(u64, Reason)> {
+        let Some(overtaken) = self.taken.len().checked_sub(self.width) else {
+            return self.line.next(now);
+        };
+        let (latest, _) = self.taken.iter().nth_back(overtaken)?;
+        let overtakes =
+            overtaken < OVERTAKING_TURNS && self.line.first_rank()? < *latest / SOONER_TO_OVERTAKE;
+        overtakes.then(|| self.line.next_by_rank())?
     }
 
     /// Gives the free cores away. `polling` need not be woken.
     fn call(&mut self, polling: Option<u64>) {
         let now = Instant::now();
-        while self.taken < self.width
-            && let Some((id, reason)) = self.line.next(now)
-            && let Some(Attempt { standing, waker, due }) = self.attempts.get_mut(&id)
+        while let Some((id, reason)) = self.next(now)
+            && let Some(Attempt { standing, waker, due, rank, .. }) = self.attempts.get_mut(&id)
         {
-            self.taken += 1;
+            *rank = due.place(now).0;
+            self.taken.insert((*rank, id));
             *standing = Standing::Called(reason);
             due.0.lock().1.begin_turn();
             self.line.move_to(due.key(), due.place(now));
@@ -190,7 +215,7 @@ impl Ticket {
         let mut queue = self.turns.queue.lock();
         if let Entry::Vacant(entry) = queue.attempts.entry(self.id) {
             let (standing, waker, due) = (Standing::Asleep, waker.clone(), self.due.clone());
-            entry.insert(Attempt { standing, waker, due });
+            entry.insert(Attempt { standing, waker, due, stage: self.stage, rank: Duration::ZERO });
             queue.wait(self.id);
             queue.call(Some(self.id));
         }
@@ -251,7 +276,7 @@ mod tests {
 
     fn due_in(seconds: u64) -> Arc<Due> {
         let due = Arc::new(Due::default());
-        due.set(Duration::from_secs(seconds));
+        due.set(Duration::from_secs(seconds), Duration::ZERO);
         due
     }
 
@@ -264,8 +289,8 @@ mod tests {
                 give_way().await;
             }
         };
-        let long = turns.clone().run(long, work('L'));
-        tokio::join!(biased; long, turns.run(short, work('s')));
+        let long = turns.clone().run(long, StageId(0), work('L'));
+        tokio::join!(biased; long, turns.run(short, StageId(0), work('s')));
         log.into_inner()
     }
 
@@ -279,17 +304,31 @@ mod tests {
         assert_eq!(order_of_turns(due_in(9), due_in(1)).await, "LLssssLL");
     }
 
+    /// Whether an attempt that is due in so many seconds computes during the turn of one that is due in ten.
+    fn overtakes(seconds: u64) -> bool {
+        let turns = Turns::new(1);
+        let mut second = pin!(turns.clone().run(due_in(seconds), StageId(0), async {}));
+        let poll =
+            async { second.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() };
+        futures::executor::block_on(turns.run(due_in(10), StageId(0), poll)).0
+    }
+
+    #[test]
+    fn only_an_attempt_that_is_due_far_sooner_begins_before_a_turn_has_ended() {
+        assert_eq!([0, 4, 6, 20].map(overtakes), [true, true, false, false]);
+    }
+
     #[tokio::test]
     async fn an_attempt_that_sleeps_or_is_dropped_leaves_its_core_to_others() {
         let turns = Turns::new(1);
-        let asleep = turns.clone().run(due_in(0), std::future::pending::<()>());
-        let called = turns.clone().run(due_in(0), give_way());
+        let asleep = turns.clone().run(due_in(0), StageId(0), std::future::pending::<()>());
+        let called = turns.clone().run(due_in(0), StageId(0), give_way());
         tokio::select! {
             biased;
             _ = asleep => unreachable!(),
             _ = called => unreachable!(),
             () = async {} => {}
         }
-        assert_eq!(turns.run(due_in(1), async { 7 }).await.0, 7);
+        assert_eq!(turns.run(due_in(1), StageId(0), async { 7 }).await.0, 7);
     }
 }

@@ -67,6 +67,32 @@ impl BuildTable {
         }
     }
 
+    /// Whether a slice reads only as much of it as its own keys span.
+    pub fn follows_the_slice(&self) -> bool {
+        self.probe_key.is_some()
+    }
+
+    /// These `positions` among the probe table's `files`, in the order of their keys.
+    pub fn probe_order(&self, files: &FileTree, positions: &Positions) -> Vec<Range<u64>> {
+        let Some(KeyOrigin::Scanned(field)) = self.probe_key else {
+            return positions.ranges().collect();
+        };
+        let pieces = files.pieces(positions.ranges());
+        let sections = pieces.flat_map(|piece| piece.spans_by_section(field));
+        let mut sections = Vec::from_iter(sections.map(|(rows, keys)| {
+            let widest = keys.into_iter().max_by_key(|span| span.most.saturating_sub(span.least));
+            (widest.map(|span| span.least.midpoint(span.most)), rows)
+        }));
+        sections.sort_by_key(|&(middle, _)| middle);
+        let mut ranges = Vec::from_iter(sections.into_iter().map(|(_, rows)| rows));
+        ranges.dedup_by(|next, last| {
+            let follows = next.start == last.end;
+            last.end = if follows { next.end } else { last.end };
+            follows
+        });
+        ranges
+    }
+
     /// Those sections of a `slice` of the probe table whose keys are far more spread out than those
     /// of most of its rows.
     pub(super) fn wide_sections(&self, files: &FileTree, slice: &Positions) -> Positions {
@@ -143,23 +169,10 @@ impl BuildTables {
     /// The slice's `positions`, in the order in which to read them. For a join in place that is the
     /// order of their keys. A section of strays then shares a chunk with the rows that it lies among.
     pub fn probe_order(&self, scan: &StageScan, positions: &Positions) -> Vec<Range<u64>> {
-        let Some(KeyOrigin::Scanned(field)) = self.0.first().and_then(|it| it.probe_key) else {
-            return positions.ranges().collect();
-        };
-        let pieces = scan.table.files().pieces(positions.ranges());
-        let sections = pieces.flat_map(|piece| piece.spans_by_section(field));
-        let mut sections = Vec::from_iter(sections.map(|(rows, keys)| {
-            let widest = keys.into_iter().max_by_key(|span| span.most.saturating_sub(span.least));
-            (widest.map(|span| span.least.midpoint(span.most)), rows)
-        }));
-        sections.sort_by_key(|&(middle, _)| middle);
-        let mut ranges = Vec::from_iter(sections.into_iter().map(|(_, rows)| rows));
-        ranges.dedup_by(|next, last| {
-            let follows = next.start == last.end;
-            last.end = if follows { next.end } else { last.end };
-            follows
-        });
-        ranges
+        match self.0.first() {
+            Some(first) => first.probe_order(scan.table.files(), positions),
+            None => positions.ranges().collect(),
+        }
     }
 
     /// For the slice that reads these `positions` of `scan`, or that reads an exchange.

@@ -1,11 +1,14 @@
-//! Divides a slice that has turned out too long, so that a fault costs only seconds of work.
+//! Divides a slice that has turned out too long, so that a fault costs only seconds of work, and a stage
+//! ends evenly.
 //!
 //! A stage is cut by its rows and bytes, which say nothing of what its expressions cost. The scheduler
 //! measures that, and asks for a waiting slice to be divided. The first part keeps the slice's number, and
 //! the others join the stage. Together they cover exactly what the slice did, so this is no pivot.
 
+use std::ops::Range;
+
 use pivotwell_protocol::{BucketRange, Layout, Selection, StageId};
-use pivotwell_snapshot::Positions;
+use pivotwell_snapshot::{FilePiece, FileTree, Positions};
 
 use super::{Portion, by_position, divide, pack, weight};
 use crate::estimates::{Estimates, in_buckets};
@@ -23,7 +26,14 @@ impl Launched {
     /// Whether its slices can be divided at all, and each part then has only its share of the work.
     fn is_divisible(&self, estimates: &Estimates) -> bool {
         let sink = &self.fragment.sink;
-        let shares_tables = || self.joins().all(|join| join.build.broadcast.is_some());
+        let shares_tables = || {
+            let follows = |id| {
+                self.fetches.iter().any(|it| it.table.join == id && it.table.follows_the_slice())
+            };
+            self.joins().all(|join| {
+                join.build.broadcast.is_some() || self.scan.is_some() && follows(join.id)
+            })
+        };
         // What reads a lone slice may rely on all rows having met there. Pages and limits go by slices.
         self.running
             && self.slices_in_all() > 1
@@ -77,7 +87,9 @@ impl Planner {
         let has_keys = whole.blocks.iter().any(|it| matches!(it.selection, Selection::Keys { .. }));
         let mut parts = match stage.cut {
             _ if ways < 2 || has_keys => return Vec::new(),
-            _ if whole.blocks.is_empty() => whole.divide_positions(ways),
+            _ if whole.blocks.is_empty() => {
+                whole.of_parts(self.divide_positions(stage, &whole.read, ways))
+            }
             Cut::Buckets => whole.divide_buckets(ways, &self.estimates),
             _ => whole.divide_outputs(ways, &self.estimates),
         };
@@ -86,12 +98,44 @@ impl Planner {
         parts.iter_mut().for_each(|part| part.rows *= whole.rows / rows);
         parts
     }
+
+    /// Parts that shared a row group would each decode it, and read its partners in a join in place. For such
+    /// a join they also follow the order of the keys, so that strays stay with the rows that they lie among.
+    fn divide_positions(&self, stage: &Launched, read: &Positions, ways: u64) -> Vec<Positions> {
+        let table = stage.scan.map(|scan| self.estimates.scans[scan.0].table);
+        let files = table.map(|table| self.estimates.tables[table.index()].files.files());
+        let groups = files.map_or_else(Vec::new, |files| match stage.fetches.first() {
+            Some(first) => row_groups(files, first.table.probe_order(files, read)),
+            None => row_groups(files, read.ranges().collect()),
+        });
+        if stage.fetches.is_empty() && (groups.len() as u64) < ways {
+            return read.split(divide(0..read.len(), ways).map(|it| it.end - it.start)).collect();
+        }
+        let (mut parts, mut before) = (vec![Vec::new(); ways as usize], 0);
+        for group in groups {
+            let rows = group.end - group.start;
+            parts[((before + rows / 2) * ways / read.len()) as usize].push(group);
+            before += rows;
+        }
+        parts.into_iter().filter(|it| !it.is_empty()).map(Positions::from_iter).collect()
+    }
+}
+
+/// The positions in `ranges`, in that order, with a range for each row group.
+fn row_groups(files: &FileTree, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let pieces = ranges.into_iter().flat_map(|range| files.pieces([range].into_iter()));
+    let groups = pieces.flat_map(|FilePiece { entry, file_position: first, positions }| {
+        let groups =
+            entry.record.shape.row_groups_in(positions.start - first..positions.end - first);
+        groups
+            .map(move |it| positions.start.max(first + it.start)..positions.end.min(first + it.end))
+    });
+    groups.filter(|it| !it.is_empty()).collect()
 }
 
 impl Portion {
-    fn divide_positions(&self, ways: u64) -> Vec<Self> {
-        let lengths = divide(0..self.read.len(), ways).map(|part| part.end - part.start);
-        let mut parts = Vec::from_iter(self.read.split(lengths).map(Self::of_positions));
+    fn of_parts(&self, parts: Vec<Positions>) -> Vec<Self> {
+        let mut parts = Vec::from_iter(parts.into_iter().map(Self::of_positions));
         if let Some(first) = parts.first_mut() {
             first.skipped = Positions::clone(&self.skipped);
             first.rows += self.skipped.len() as f64;

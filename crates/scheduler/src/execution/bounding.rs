@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pivotwell_protocol::profile::DiscardReason;
-use pivotwell_protocol::{AttemptId, StageId};
+use pivotwell_protocol::{AttemptId, StageId, WorkerId};
 
 use super::QueryExecution;
 use crate::context::Context;
 use crate::journal::Entry;
 use crate::ledger::{SliceState, StageEntry, blocks_of};
+use crate::workers::Worker;
 
 /// In seconds. A slice is meant to take this share of the time between two faults that would end it.
 const SHARE_OF_CALM: f64 = 0.05;
@@ -92,12 +93,12 @@ impl QueryExecution {
         }
     }
 
-    /// Divides a waiting slice if it would take too long. Says whether it did.
+    /// Divides a waiting slice if it would take `worker` too long. Says whether it did.
     pub(super) fn divide_if_long(
         &mut self,
         cx: &mut Context<'_>,
         stage: StageId,
-        slice: usize,
+        (slice, worker): (usize, WorkerId),
     ) -> bool {
         let entry = self.ledger.stage(stage);
         if !entry.is_divisible(slice) || entry.slices[slice].state != SliceState::Waiting {
@@ -110,9 +111,10 @@ impl QueryExecution {
         let ways = match measured > TOLERANCE * aim {
             true => ((measured / aim) as usize).min(entry.most_ways(slice)),
             false if is_drawn => 2 + slice % 2,
-            false => return false,
+            false => entry.holders(cx, |_, _: &Worker| true).ways_to_end_in_time(slice, worker),
         };
-        let divides = self.planner.may_divide(stage, slice, ways, self.ledger.is_relayed(entry));
+        let divides =
+            ways > 1 && self.planner.may_divide(stage, slice, ways, self.ledger.is_relayed(entry));
         if divides {
             self.enter(cx, &Entry::Divided { stage, slice, ways });
         }

@@ -36,6 +36,7 @@ pub enum Placing {
     Done,
     /// It has had more of a long scan cut, or a slice divided, and can be asked again.
     Cut,
+    Divided,
     /// It has balanced a scan's slices among so many holders, and can be asked again.
     Balanced(usize),
     /// It has a slice that is ready, but no worker would do.
@@ -63,6 +64,7 @@ impl Placing {
         match self {
             Self::Done => Some(1),
             Self::Cut => Some(32),
+            Self::Divided => Some(2),
             Self::Balanced(holders) => Some(holders / 16),
             Self::NoRoom | Self::NoHolder | Self::NotReady => None,
         }
@@ -151,10 +153,10 @@ impl QueryExecution {
             match ready.then(|| self.choose(cx, stage)).flatten() {
                 Some(Choice::Run(slice, _))
                     if !self.ledger.has_relayed_inputs(self.ledger.stage(stage), slice) => {}
-                Some(Choice::Run(slice, _) | Choice::RunFromAfar(slice, ..))
-                    if self.divide_if_long(cx, stage, slice) =>
+                Some(Choice::Run(slice, worker) | Choice::RunFromAfar(slice, worker, _))
+                    if self.divide_if_long(cx, stage, (slice, worker)) =>
                 {
-                    return Placing::Cut;
+                    return Placing::Divided;
                 }
                 Some(Choice::Run(slice, worker)) => {
                     self.dispatch(cx, stage, slice, worker, None);
@@ -379,6 +381,7 @@ impl QueryExecution {
             alone: self.poison.begin(attempt, &begun),
             readers: self.ledger.likely_readers(stage, cx.workers.count(), cx.workers.slots()),
             due: cx.shares.rank(query, cx.workers.slots()).0,
+            expected: self.ledger.stage(stage).expected(slice, cx),
         };
         // A lookup that has committed is the result for good, so a lost page of it must be made whole.
         if task.fragment.lookup().is_some()

@@ -45,6 +45,14 @@ const MOST_WAVES_AHEAD: usize = 4;
 /// of the scheduler's time. If none has begun or been cut since, it waits for this many times longer.
 const BALANCING_A_HOLDER: Duration = Duration::from_micros(100);
 const BALANCING_AT_REST: u32 = 8;
+/// Near its stage's end, a slice is divided into at most so many parts, so many times over.
+const MOST_WAYS_FOR_THE_END: usize = 4;
+const DEEPEST_FOR_THE_END: usize = 2;
+/// A part takes at least so many seconds, and so long that all slots together start at most so many a second.
+/// Other queries need the coordinator too, and can use the slots that a stage leaves idle.
+const SHORTEST_PART: f64 = 0.03;
+const PARTS_A_SECOND: f64 = 24_000.0;
+const QUERIES_THAT_HALVE_THE_RATE: f64 = 4.0;
 
 /// A stage's holders, as one query may use them at one moment.
 pub struct Holders<'a, F> {
@@ -228,7 +236,11 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         let credits = &cx.workers.serve_credits;
         let planned =
             || cx.workers.cost_calibration.expect(entry.stage.usual).mul_f64(TRUST_IN_PLANS);
-        let computing = locality.slices[slice].weight * locality.usual_pace(planned, cx.now);
+        // A holder's pace takes in its waits for other queries, which would make any row seem costly.
+        let computing = entry.usual(slice, entry.timing.busy.as_secs_f64()).unwrap_or_else(|| {
+            let shown = entry.timing.divisions.longest_unfinished;
+            locality.slices[slice].weight * planned().as_secs_f64().max(shown)
+        });
         let sending = credits.cost_of_sending(locality.bytes_of(&entry.stage, slice), cx.now);
         let is_worth_it = sending <= WORTH_SENDING * computing
             || waited.as_secs_f64() >= WAITED_FOR_A_COST * sending + LEAST_WAIT;
@@ -266,11 +278,33 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         Some((left, ends.min_by(f64::total_cmp)?))
     }
 
+    /// Into how many parts `slice` should be divided before `worker` starts it. One that would end after the
+    /// rest of its stage is, so that its other holder can take some of it.
+    pub fn ways_to_end_in_time(&self, slice: usize, worker: WorkerId) -> usize {
+        let Self { cx, entry, locality, .. } = *self;
+        let is_known = locality.is_held(slice) && entry.timing.commits > 0;
+        if !is_known || entry.slices[slice].depth >= DEEPEST_FOR_THE_END {
+            return 1;
+        }
+        let HeldSlice { holders, weight, .. } = &locality.slices[slice];
+        let own = holders.iter().find(|&&it| self.worker(it).is_some_and(|it| it.0 == worker));
+        let outlook = own.filter(|_| holders.len() > 1).and_then(|&it| self.outlook(it));
+        let (takes, left) = (outlook.map_or(0.0, |it| weight * it.pace), self.time_left());
+        let crowd = 1.0 + cx.shares.count() as f64 / QUERIES_THAT_HALVE_THE_RATE;
+        let shortest = (f64::from(cx.workers.slots()) * crowd / PARTS_A_SECOND).max(SHORTEST_PART);
+        let ways = if takes > left { takes / shortest.max(left / 2.0) } else { 1.0 };
+        (ways as usize).clamp(1, MOST_WAYS_FOR_THE_END)
+    }
+
     /// Whether so many `seconds` are more than the stage would need if its work were spread evenly.
     pub fn outlasts_stage(&self, seconds: f64) -> bool {
+        seconds > self.time_left()
+    }
+
+    fn time_left(&self) -> f64 {
         let Locality { level, speed, balanced_at, slices, .. } = self.locality;
         let since = self.cx.now.saturating_sub(balanced_at.unwrap_or_default()).as_secs_f64();
         let uncut = self.entry.stage.uncut() as f64 * slices.last().map_or(0.0, |it| it.weight);
-        seconds > level - since + uncut / speed
+        level - since + uncut / speed
     }
 }

@@ -24,8 +24,6 @@ const TELLING_SHARE: f64 = 0.05;
 pub struct Progress {
     runs: Vec<Run>,
     slots: u32,
-    /// The time that one attempt would have had a slot for by `as_of`, had it run all along.
-    clock: f64,
     as_of: Duration,
     /// The seconds that it has lately taken for a weight of one.
     pace: Option<f64>,
@@ -38,8 +36,8 @@ struct Run {
     slice: usize,
     worker: WorkerId,
     weight: f64,
-    /// On the holder's clock.
-    began: f64,
+    /// Its slot time, as of the holder's last change.
+    had: f64,
     /// The seconds that it needs in all, going by its last heartbeat.
     projected: f64,
 }
@@ -65,27 +63,30 @@ impl Progress {
         self.runs.len() >= self.slots.max(1) as usize
     }
 
-    fn clock_at(&self, now: Duration) -> f64 {
-        let share = f64::from(self.slots) / self.runs.len().max(self.slots.max(1) as usize) as f64;
-        self.clock + now.saturating_sub(self.as_of).as_secs_f64() * share
+    /// Each run, with the slot time that it has had. A worker gives its slots to a query's oldest attempts.
+    fn runs_at(&self, now: Duration) -> impl Iterator<Item = (&Run, f64)> {
+        let since = now.saturating_sub(self.as_of).as_secs_f64();
+        let more = std::iter::repeat_n(since, self.slots as usize).chain(std::iter::repeat(0.0));
+        self.runs.iter().zip(more).map(|(run, more)| (run, run.had + more))
     }
 
     fn advance(&mut self, now: Duration) {
-        (self.clock, self.as_of) = (self.clock_at(now), now);
+        let since = now.saturating_sub(std::mem::replace(&mut self.as_of, now)).as_secs_f64();
+        self.runs.iter_mut().take(self.slots as usize).for_each(|run| run.had += since);
     }
 
     pub fn begin(&mut self, slice: usize, weight: f64, on: (WorkerId, &Worker), now: Duration) {
         self.advance(now);
         self.slots = on.1.hello.slots.max(1);
-        self.runs.push(Run { slice, worker: on.0, weight, began: self.clock, projected: 0.0 });
+        self.runs.push(Run { slice, worker: on.0, weight, had: 0.0, projected: 0.0 });
     }
 
     /// The attempt of `worker` at `slice` has read this `share` of its rows.
     pub fn note_share(&mut self, slice: usize, worker: WorkerId, share: f64, now: Duration) {
-        let clock = self.clock_at(now);
-        let mut runs = self.runs.iter_mut().filter(|it| (it.slice, it.worker) == (slice, worker));
-        if let Some(run) = runs.next().filter(|_| share >= TELLING_SHARE) {
-            run.projected = (clock - run.began) / share.min(1.0);
+        let is_it = |it: &Run| (it.slice, it.worker) == (slice, worker);
+        if let Some(at) = self.runs.iter().position(is_it).filter(|_| share >= TELLING_SHARE) {
+            self.advance(now);
+            self.runs[at].projected = self.runs[at].had / share.min(1.0);
         }
     }
 
@@ -102,8 +103,8 @@ impl Progress {
         self.advance(now);
         let run = self.runs.remove(at);
         self.waits_since = now;
-        let (had, before) = (self.clock - run.began, self.pace.unwrap_or(usual));
-        let took = if run.worker == winner { had } else { had + run.left(self.clock, before) };
+        let (had, before) = (run.had, self.pace.unwrap_or(usual));
+        let took = if run.worker == winner { had } else { had + run.left(had, before) };
         let pace = (took / run.weight).clamp(usual * FASTEST, usual * SLOWEST);
         let learning = LEARNING / f64::from(self.slots).sqrt();
         self.pace = Some(before * (pace / before).powf(learning));
@@ -117,19 +118,25 @@ impl Progress {
 
     /// `usual` is the pace that is expected of `worker` until it has shown its own.
     pub fn outlook(&self, worker: &Worker, usual: f64, waits: bool, now: Duration) -> Outlook {
-        let (pace, clock) = (self.pace.unwrap_or(usual), self.clock_at(now));
-        let (mut running, mut had, mut weight) = (0.0, 0.0, 0.0);
-        for run in &self.runs {
-            running += run.left(clock, pace);
-            had += clock - run.began;
-            weight += run.weight;
+        let pace = self.pace.unwrap_or(usual);
+        let (mut begun, mut running, mut weight, mut queued) = (0.0, 0.0, 0.0, 0.0);
+        for (at, (run, had)) in self.runs_at(now).enumerate() {
+            if at < self.slots as usize {
+                running += run.left(had, pace);
+                begun += had;
+                weight += run.weight;
+            } else {
+                queued += run.weight;
+            }
         }
+        let pace = if self.runs.is_empty() { pace } else { (begun + running) / weight };
+        running += queued * pace;
         // A wait for other queries' tasks is expected to last as long again as it has.
         let waited = now.saturating_sub(self.waits_since).as_secs_f64() * f64::from(waits);
         let slots = f64::from(worker.hello.slots.max(1));
         let is_crowded_out = self.runs.is_empty() && !worker.is_idle();
         Outlook {
-            pace: if self.runs.is_empty() { pace } else { (had + running) / weight },
+            pace,
             running,
             delay: if is_crowded_out { waited + usual / slots } else { 0.0 },
             slots,
@@ -138,16 +145,26 @@ impl Progress {
 
     /// The seconds that the attempt of `worker` at `slice` will still take.
     pub fn left(&self, slice: usize, worker: WorkerId, usual: f64, now: Duration) -> Option<f64> {
-        let run = self.runs.iter().find(|it| (it.slice, it.worker) == (slice, worker))?;
-        let crowding = (self.runs.len() as f64 / f64::from(self.slots)).max(1.0);
-        Some(run.left(self.clock_at(now), self.pace.unwrap_or(usual)) * crowding)
+        let at = self.runs.iter().position(|it| (it.slice, it.worker) == (slice, worker))?;
+        let (pace, slots) = (self.pace.unwrap_or(usual), self.slots as usize);
+        if at < slots {
+            return self.runs_at(now).nth(at).map(|(run, had)| run.left(had, pace));
+        }
+        let weight = self.runs[at].weight;
+        let before: f64 = self.runs[slots..at].iter().map(|it| it.weight).sum();
+        let (mut first_free, mut seconds, mut running) = (f64::INFINITY, 0.0, 0.0);
+        for (run, had) in self.runs_at(now).take(slots) {
+            first_free = first_free.min(run.left(had, pace));
+            (seconds, running) = (seconds + had + run.left(had, pace), running + run.weight);
+        }
+        Some(first_free + (before / slots as f64 + weight) * seconds / running)
     }
 }
 
 impl Run {
-    /// The slot time that it still needs, if its holder has this `pace`.
-    fn left(&self, clock: f64, pace: f64) -> f64 {
-        let (had, expected) = (clock - self.began, self.projected.max(self.weight * pace));
+    /// The slot time that it still needs, if it has `had` so much and its holder has this `pace`.
+    fn left(&self, had: f64, pace: f64) -> f64 {
+        let expected = self.projected.max(self.weight * pace);
         (expected - had).max(had.min(OVERRUN * (had - expected)))
     }
 }

@@ -22,6 +22,9 @@ pub struct Hardware {
     /// Speeds are always a factor of two apart. With this, a few machines are far slower still, for good
     /// or for a spell.
     pub has_laggards: bool,
+    /// Each attempt's work is multiplied by a factor whose logarithm is drawn from within this of zero. It
+    /// stands for cold pages, uneven rows and the other tenants of a machine.
+    pub unevenness: f64,
 }
 
 impl Hardware {
@@ -36,6 +39,7 @@ impl Hardware {
         connection: 0.0,
         serving_seen: 1.0,
         has_laggards: true,
+        unevenness: 0.0,
     };
 
     /// One core, which also runs the tunnel that is its network. It is calibrated to a run on 999

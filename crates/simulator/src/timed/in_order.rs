@@ -5,10 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pivotwell_planner::query::{ListedFile, Query, Table};
-use pivotwell_protocol::{FileRows, NEIGHBOURS, Span, Stripe, Zone, ZoneKey};
+use pivotwell_protocol::{FileRows, Span, Stripe, Zone, ZoneKey};
 use rand::RngExt;
 
-use super::mix::{LARGEST_FILE, ROW_GROUP, counted_star_of, cut, stored_file, table_of};
+use super::mix::{
+    LARGEST_FILE, ROW_GROUP, counted_star_of, cut, disks_of_stripe, stored_file, table_of,
+};
 use super::{Kind, Setup};
 use crate::Random;
 
@@ -73,7 +75,7 @@ fn load(Setup { workers, rows_a_worker, .. }: Setup, rows_a_key: u64) -> Vec<Lis
     let files_a_stripe = (keys_a_stripe * rows_a_key).div_ceil(LARGEST_FILE);
     let (mut files, mut first_key) = (Vec::new(), 0);
     for stripe in 0..laps * workers {
-        let second = stripe + 1 + stripe / workers % (NEIGHBOURS as u32).min(workers - 1);
+        let disks = disks_of_stripe(stripe, workers);
         for keys in cut(keys_a_stripe, keys_a_stripe.div_ceil(files_a_stripe)) {
             let rows = keys * rows_a_key;
             let zones = (0..rows).step_by(ROW_GROUP as usize).map(|start| {
@@ -81,7 +83,7 @@ fn load(Setup { workers, rows_a_worker, .. }: Setup, rows_a_key: u64) -> Vec<Lis
                 let span = Span { least: key(start), most: key(rows.min(start + ROW_GROUP) - 1) };
                 Zone(vec![(KEY, span)])
             });
-            let file = stored_file(first_key, rows, [stripe % workers, second % workers]);
+            let file = stored_file(first_key, rows, disks);
             files.push(ListedFile { zones: zones.collect(), ..file });
             first_key += keys;
         }

@@ -10,7 +10,7 @@ use pivotwell_protocol::{
     StageId, StalledReader, StepUsage, Task, TrafficUsage, Usage, WorkerId,
 };
 use pivotwell_scheduler::Event;
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
 use super::Hardware;
 use super::fetch::{Fetch, Request};
@@ -232,10 +232,11 @@ impl Machine {
             Attempt { id: (task.query, task.attempt), stage: task.stage, ..Attempt::default() };
         let Some(case) = case else { return self.cancelled.push(attempt) };
         let open = self.queries.entry(task.query).or_default();
-        open.precedence = Precedence::new(task.due);
+        open.precedence = Precedence::new(task.due, task.expected);
         let numbers = (self.id as usize, self.disk as usize);
         let Price { computing, receiving, mut requests, finished, stored_rows, remote_rows } =
             price(&task, case, &mut open.inputs, self.hardware, numbers);
+        let computing = computing * luck(&task, self.hardware);
         self.meter.stored_rows += stored_rows;
         self.meter.remote_rows += remote_rows;
         let (useful_work, scanned) = (computing, Bytes(stored_rows as u64 * ROW_BYTES));
@@ -319,7 +320,11 @@ impl Machine {
         let Hardware { slots, step, .. } = self.hardware;
         let mut able: Vec<_> = able.collect();
         if able.len() > slots as usize {
-            able.sort_by_cached_key(|it| (rank(it), it.waits_since));
+            let mut stages = BTreeMap::<_, usize>::new();
+            able.sort_by_cached_key(|it| {
+                let older = stages.entry((it.id.0, it.stage)).or_default();
+                (rank(it), std::mem::replace(older, *older + 1), it.waits_since)
+            });
             able.truncate(slots as usize);
         }
         let time = (time / able.len() as f64).min(speed * step.as_nanos() as f64);
@@ -381,6 +386,12 @@ impl Machine {
             ..Heartbeat::default()
         }
     }
+}
+
+/// The factor on the work of one attempt.
+fn luck(task: &Task, hardware: Hardware) -> f64 {
+    let mut random = Random::seed_from_u64(task.query.0 << 32 | u64::from(task.attempt.0));
+    (hardware.unevenness * random.random_range(-1.0..1.0)).exp()
 }
 
 /// How long `work` takes a machine of this speed.

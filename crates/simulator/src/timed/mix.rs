@@ -8,7 +8,7 @@ use pivotwell_planner::query::{
 };
 use pivotwell_protocol::{
     Aggregate, AttemptId, BucketRange, Bytes, ColumnId, DiskId, File, FileId, Holder, Piece, Rows,
-    Stored, Stripe, TableId,
+    Stored, Stripe, TableId, neighbour_distances,
 };
 use rand::RngExt;
 
@@ -188,12 +188,17 @@ fn store(rows: u64, workers: u32, random: &mut Random) -> Vec<ListedFile> {
 fn store_in_stripes(Setup { workers, rows_a_worker, .. }: Setup) -> Vec<ListedFile> {
     let (laps, mut files) = (u32::from(Stripe::MOST_LAPS), Vec::new());
     for stripe in 0..laps * workers {
-        let second = stripe + 1 + stripe / workers % pivotwell_protocol::NEIGHBOURS as u32;
         for rows in cut(rows_a_worker / u64::from(laps), LARGEST_FILE) {
-            files.push(stored_file(files.len() as u64, rows, [stripe % workers, second % workers]));
+            files.push(stored_file(files.len() as u64, rows, disks_of_stripe(stripe, workers)));
         }
     }
     files
+}
+
+pub fn disks_of_stripe(stripe: u32, workers: u32) -> [u32; 2] {
+    let distances = neighbour_distances(workers as usize - 1);
+    let distance = distances[(stripe / workers) as usize % distances.len()];
+    [stripe % workers, (stripe + distance as u32) % workers]
 }
 
 pub fn stored_file(part: u64, rows: u64, disks: [u32; 2]) -> ListedFile {

@@ -11,6 +11,8 @@
 use pivotwell_containment::budget::Lines;
 use pivotwell_protocol::Bytes;
 
+use crate::turns::OVERTAKING_TURNS;
+
 const MIB: usize = 1 << 20;
 
 /// What a busy worker holds besides data: the pages of its code, its stacks and its connections.
@@ -55,7 +57,7 @@ impl Budget {
 
     pub fn lines(&self) -> Lines {
         // Each slot has a thread that computes, one that serves, and at most one for sockets.
-        let threads = 3 * self.slots;
+        let threads = 3 * self.slots + OVERTAKING_TURNS;
         Lines { full: self.full_line, stop: self.stop_line, total: self.total, threads }
     }
 

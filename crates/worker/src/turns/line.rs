@@ -2,13 +2,14 @@
 //!
 //! - The query with the least rank comes first.
 //! - Queries of one rank share the cores by the time that they have computed, however long their turns are.
-//! - A query's own attempts take turns.
+//! - A query's stages take turns, so that a small one does not wait for a large one's slice.
+//! - Of one stage the oldest attempt comes first. It then ends sooner, and a race for the others wastes nothing.
 //! - An attempt that has waited for long goes ahead of all that, but such turns get only a small part of the time.
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use pivotwell_protocol::LONGEST_WAIT_FOR_A_TURN;
+use pivotwell_protocol::{LONGEST_WAIT_FOR_A_TURN, StageId};
 
 use super::recent_time::Level;
 
@@ -20,14 +21,20 @@ const MOST_OWED: Duration = Duration::from_secs(1);
 pub type Place = (Duration, Level);
 /// Tells queries apart.
 pub type QueryKey = usize;
-/// Since when an attempt has waited, and its id.
-pub type Waiter = (Instant, u64);
+/// An attempt's stage, its id, and since when it has waited. Ids rise with time.
+pub type Waiter = (StageId, u64, Instant);
+
+struct Waiting {
+    place: Place,
+    waiters: BTreeSet<Waiter>,
+    last_stage: Option<StageId>,
+}
 
 #[derive(Default)]
 pub struct Line {
-    queries: HashMap<QueryKey, (Place, BTreeSet<Waiter>)>,
+    queries: HashMap<QueryKey, Waiting>,
     by_place: BTreeSet<(Place, QueryKey)>,
-    by_age: BTreeSet<(Waiter, QueryKey)>,
+    by_age: BTreeSet<(Instant, Waiter, QueryKey)>,
     /// The time that turns by rank are owed.
     owed: Duration,
     /// When a turn that was given for age began, if it has not ended.
@@ -42,14 +49,15 @@ pub enum Reason {
 
 impl Line {
     pub fn join(&mut self, query: QueryKey, place: Place, waiter: Waiter) {
-        self.queries.entry(query).or_insert((place, BTreeSet::new())).1.insert(waiter);
-        self.by_age.insert((waiter, query));
+        let first = Waiting { place, waiters: BTreeSet::new(), last_stage: None };
+        self.queries.entry(query).or_insert(first).waiters.insert(waiter);
+        self.by_age.insert((waiter.2, waiter, query));
         self.move_to(query, place);
     }
 
     pub fn leave(&mut self, query: QueryKey, waiter: Waiter) {
-        self.by_age.remove(&(waiter, query));
-        if let Some((place, waiters)) = self.queries.get_mut(&query)
+        self.by_age.remove(&(waiter.2, waiter, query));
+        if let Some(Waiting { place, waiters, .. }) = self.queries.get_mut(&query)
             && waiters.remove(&waiter)
             && waiters.is_empty()
         {
@@ -60,26 +68,44 @@ impl Line {
 
     /// Moves all the waiting attempts of `query`, if it has any.
     pub fn move_to(&mut self, query: QueryKey, place: Place) {
-        if let Some((own, _)) = self.queries.get_mut(&query) {
+        if let Some(Waiting { place: own, .. }) = self.queries.get_mut(&query) {
             self.by_place.remove(&(std::mem::replace(own, place), query));
             self.by_place.insert((place, query));
         }
     }
 
+    /// The rank of the query that comes first.
+    pub fn first_rank(&self) -> Option<Duration> {
+        self.by_place.first().map(|((rank, _), _)| *rank)
+    }
+
     /// Takes the next attempt out of the line. Its turn must be [ended](Self::end_turn).
     pub fn next(&mut self, now: Instant) -> Option<(u64, Reason)> {
-        let (&(oldest, its_query), &(_, first)) = (self.by_age.first()?, self.by_place.first()?);
-        let is_by_age = its_query != first
+        let &(since, oldest, its_query) = self.by_age.first()?;
+        let is_by_age = now - since >= LONGEST_WAIT_FOR_A_TURN
             && self.owed.is_zero()
             && self.aged_turn.is_none_or(|began| now - began >= MOST_OWED)
-            && now - oldest.0 >= LONGEST_WAIT_FOR_A_TURN;
-        let (query, waiter, reason) = match is_by_age {
-            true => (its_query, oldest, Reason::Age),
-            false => (first, *self.queries[&first].1.first()?, Reason::Rank),
-        };
-        self.aged_turn = is_by_age.then_some(now).or(self.aged_turn);
+            && self.first()?.1 != oldest;
+        if !is_by_age {
+            return self.next_by_rank();
+        }
+        self.aged_turn = Some(now);
+        self.leave(its_query, oldest);
+        Some((oldest.1, Reason::Age))
+    }
+
+    pub fn next_by_rank(&mut self) -> Option<(u64, Reason)> {
+        let (query, waiter) = self.first()?;
+        self.queries.get_mut(&query)?.last_stage = Some(waiter.0);
         self.leave(query, waiter);
-        Some((waiter.1, reason))
+        Some((waiter.1, Reason::Rank))
+    }
+
+    fn first(&self) -> Option<(QueryKey, Waiter)> {
+        let &(_, query) = self.by_place.first()?;
+        let Waiting { waiters, last_stage, .. } = &self.queries[&query];
+        let of_next_stage = waiters.iter().find(|it| Some(it.0) > *last_stage);
+        Some((query, *of_next_stage.or(waiters.first())?))
     }
 
     pub fn end_turn(&mut self, reason: Reason, turn: Duration) {
@@ -109,7 +135,7 @@ mod tests {
         for (query, &(_, attempts, _)) in queries.iter().enumerate() {
             for attempt in 0..attempts {
                 let id = attempt * N as u64 + query as u64;
-                line.join(query, place(query, &times[query], now), (now, id));
+                line.join(query, place(query, &times[query], now), (StageId(0), id, now));
             }
         }
         while now - began < Duration::from_secs(20) {
@@ -121,7 +147,7 @@ mod tests {
             (now, computed[query]) = (now + turn, computed[query] + turn);
             times[query].end_turn(turn, now);
             line.end_turn(reason, turn);
-            line.join(query, place(query, &times[query], now), (now, id));
+            line.join(query, place(query, &times[query], now), (StageId(0), id, now));
         }
         let percent = |time: Duration| (100.0 * time.div_duration_f64(now - began)).round() as u64;
         (computed.map(percent), longest_wait)
@@ -131,6 +157,20 @@ mod tests {
     fn queries_of_one_rank_get_equal_time_whatever_their_turns_and_attempts() {
         let (percents, _) = shares([(10, 1, 300), (10, 1, 40_000), (10, 6, 2000), (10, 2, 20_000)]);
         assert!(percents.iter().all(|it| (23..=27).contains(it)), "{percents:?}");
+    }
+
+    #[test]
+    fn the_stages_of_a_query_take_turns_and_each_runs_its_oldest_attempt() {
+        let (mut line, now) = (Line::default(), Instant::now());
+        let place = (Duration::ZERO, RecentTime::default().level(now));
+        let waiter = |id| (StageId(u32::from(id == 3)), id, now);
+        (0..4).for_each(|id| line.join(0, place, waiter(id)));
+        let order = [(); 4].map(|()| {
+            let (id, _) = line.next(now).unwrap();
+            line.join(0, place, waiter(id));
+            id
+        });
+        assert_eq!(order, [0, 3, 0, 3]);
     }
 
     #[test]

@@ -39,3 +39,18 @@ fn costly_rows_of_a_few_holders_are_spread_over_strangers() {
     // A third of the workers hold the month.
     assert!(tail.over_ideal < 2.0 && tail.remote > 0.3, "{tail:?}");
 }
+
+/// Each worker has little more than a slice of each lap, so a window of the cutter spans several laps.
+#[test]
+fn a_second_holder_has_all_files_of_the_slices_that_it_takes_over() {
+    let hardware = Hardware { work_cost: 4.0, ..Hardware::RENTED };
+    let setup = Setup { workers: 240, rows_a_worker: 21_000_000, seed: 0 };
+    let tail = Cluster::of(setup, hardware).tail_of(Kind::InPlace);
+    assert!(tail.remote < 0.01, "{tail:?}");
+
+    let mut cluster = Cluster::of(setup, hardware);
+    let before = cluster.meters();
+    cluster.all_at_once(Kind::InPlace, 12);
+    let remote = Interval::since(before, &cluster).remote();
+    assert!(remote < 0.02, "{remote} among many queries");
+}
