@@ -2,9 +2,9 @@
 
     python -m benchmarks.scale.bed --workers 64 --out results.jsonl -- --scale-per-worker=1 joins
 
-It first loads the tables, with no caps.
-What follows `--` goes to `python -m benchmarks.scale`, with flags written as `--flag=value`. Each `--fault` then has the peak hour run once
-more at 60% of capacity, and strikes one worker a third of the way through.
+It first loads the tables, with no caps. What follows `--` goes to `python -m benchmarks.scale`,
+with flags written as `--flag=value`. Each `--fault` then has the peak hour run once more at 60% of
+capacity, and strikes one worker a third of the way through.
 """
 
 import argparse
