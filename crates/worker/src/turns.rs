@@ -280,7 +280,7 @@ mod tests {
         due
     }
 
-    /// The long attempt comes first.
+    /// The long attempt comes first, and has been given its second turn when the short one arrives.
     async fn order_of_turns(long: Arc<Due>, short: Arc<Due>) -> String {
         let (turns, log) = (Turns::new(1), Mutex::new(String::new()));
         let work = async |name| {
@@ -296,12 +296,12 @@ mod tests {
 
     #[tokio::test]
     async fn an_attempt_that_is_due_takes_the_core_from_one_that_is_not() {
-        assert_eq!(order_of_turns(due_in(1), due_in(0)).await, "LLssssLL");
+        assert_eq!(order_of_turns(due_in(1), due_in(0)).await, "LsLsssLL");
     }
 
     #[tokio::test]
     async fn a_query_of_a_second_does_not_share_the_core_with_a_longer_one() {
-        assert_eq!(order_of_turns(due_in(9), due_in(1)).await, "LLssssLL");
+        assert_eq!(order_of_turns(due_in(9), due_in(1)).await, "LsLsssLL");
     }
 
     /// Whether an attempt that is due in so many seconds computes during the turn of one that is due in ten.

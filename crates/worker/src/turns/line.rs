@@ -82,16 +82,15 @@ impl Line {
     /// Takes the next attempt out of the line. Its turn must be [ended](Self::end_turn).
     pub fn next(&mut self, now: Instant) -> Option<(u64, Reason)> {
         let &(since, oldest, its_query) = self.by_age.first()?;
-        let is_by_age = now - since >= LONGEST_WAIT_FOR_A_TURN
-            && self.owed.is_zero()
-            && self.aged_turn.is_none_or(|began| now - began >= MOST_OWED)
-            && self.first()?.1 != oldest;
-        if !is_by_age {
+        let reason = if its_query == self.by_place.first()?.1 { Reason::Rank } else { Reason::Age };
+        let has_time_for_age =
+            self.owed.is_zero() && self.aged_turn.is_none_or(|began| now - began >= MOST_OWED);
+        if now - since < LONGEST_WAIT_FOR_A_TURN || reason == Reason::Age && !has_time_for_age {
             return self.next_by_rank();
         }
-        self.aged_turn = Some(now);
+        self.aged_turn = (reason == Reason::Age).then_some(now).or(self.aged_turn);
         self.leave(its_query, oldest);
-        Some((oldest.1, Reason::Age))
+        Some((oldest.1, reason))
     }
 
     pub fn next_by_rank(&mut self) -> Option<(u64, Reason)> {
