@@ -32,6 +32,7 @@ mod packed;
 mod packer;
 mod page;
 mod reader;
+mod repeats;
 mod run;
 mod size;
 mod sources;

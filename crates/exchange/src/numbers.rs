@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
+use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use pivotwell_runtime::gather::gather;
 use pivotwell_runtime::simd;
 use serde::{Deserialize, Serialize};
@@ -155,6 +156,17 @@ impl Numbers {
         }
     }
 
+    /// Whether the numbers at `rows`, which are all 0 or 1, are all 1.
+    pub fn are_all_set(self, bytes: &[u8], rows: &Range<usize>) -> bool {
+        match self.width {
+            0 => self.least != 0,
+            _ => {
+                UnalignedBitChunk::new(bytes, self.bits(rows).start, rows.len()).count_ones()
+                    == rows.len()
+            }
+        }
+    }
+
     /// Appends the numbers at `rows` to `out`, still packed.
     pub fn copy(self, bytes: &[u8], rows: &Range<usize>, out: &mut Vec<u8>) -> Self {
         let bits = self.bits(rows);
@@ -182,6 +194,12 @@ impl Numbers {
     fn at_distance(self, distance: u64) -> i64 {
         self.least.wrapping_add((distance as i64).wrapping_mul(self.factor))
     }
+}
+
+/// The bits that each of `values` takes, if they share no factor.
+pub(super) fn width_of<T: Number>(values: &[T]) -> usize {
+    let (least, most) = extremes(values);
+    (u64::BITS - most.abs_diff(least).leading_zeros()) as usize
 }
 
 /// The least and the greatest of `values`, or zeros.

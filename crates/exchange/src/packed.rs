@@ -18,6 +18,7 @@ use pivotwell_runtime::views::INLINE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::numbers::Numbers;
+use super::repeats::Repeats;
 use super::size::array_bytes;
 use super::texts::Texts;
 use super::uuids::{UUID_BYTES, Uuids};
@@ -74,6 +75,8 @@ pub(super) enum Column {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Codes {
     pub values: Values,
+    /// Without it, each row has its own value. Only numbers and UUIDs have it.
+    pub repeats: Option<Repeats>,
     /// 0 for a NULL and 1 for a value, if any row is NULL.
     pub valid: Option<Numbers>,
 }
@@ -97,8 +100,18 @@ pub(super) enum Values {
 }
 
 impl Codes {
+    /// Which of its values `rows` have.
+    pub fn stored(&self, bytes: &[u8], rows: &Range<usize>) -> Range<usize> {
+        self.repeats.map_or_else(|| rows.clone(), |repeats| repeats.stored(bytes, rows))
+    }
+
     /// Appends what `rows` need of `bytes` to `out`, and returns their codes there.
     pub fn copy(self, bytes: &[u8], rows: &Range<usize>, out: &mut Vec<u8>) -> Self {
+        let repeats = self.repeats.map(|repeats| repeats.copy(bytes, rows, out));
+        // NULL keys lie in one bucket, so most stretches of such a column have none.
+        let valid = self.valid.filter(|valid| !valid.are_all_set(bytes, rows));
+        let valid = valid.map(|valid| valid.copy(bytes, rows, out));
+        let rows = &self.stored(bytes, rows);
         let values = match self.values {
             Values::Numbers(numbers) => Values::Numbers(numbers.copy(bytes, rows, out)),
             Values::WideNumbers { low, high } => Values::WideNumbers {
@@ -112,7 +125,7 @@ impl Codes {
                 Values::Words { codes: codes.copy(bytes, rows, out), dictionary, count, longest }
             }
         };
-        Self { values, valid: self.valid.map(|valid| valid.copy(bytes, rows, out)) }
+        Self { values, repeats, valid }
     }
 }
 
@@ -175,11 +188,13 @@ impl Packed {
 
     /// What these rows of a column take in a page, beyond the column's [`Self::overhead_bytes`].
     fn packed_bytes(&self, column: usize, rows: &Range<usize>) -> usize {
-        let Codes { values, valid } = match &self.columns[column] {
+        let codes = match &self.columns[column] {
             Column::Plain(array) => return array_bytes(array, rows.clone()),
             Column::Coded(codes) => codes,
         };
-        let values = match values {
+        let bits = usize::from(codes.valid.is_some()) + usize::from(codes.repeats.is_some());
+        let (flags, rows) = (bits * rows.len().div_ceil(8), &codes.stored(&self.bytes, rows));
+        let values = match &codes.values {
             Values::Numbers(codes) | Values::Words { codes, .. } => codes.packed_bytes(rows.len()),
             Values::WideNumbers { low, high } => {
                 low.packed_bytes(rows.len()) + high.packed_bytes(rows.len())
@@ -187,7 +202,7 @@ impl Packed {
             Values::Texts(texts) => texts.packed_bytes(&self.bytes, rows),
             Values::Uuids(_) => rows.len() * UUID_BYTES,
         };
-        values + valid.map_or(0, |valid| valid.packed_bytes(rows.len()))
+        values + flags
     }
 
     /// What a stretch of a column takes in a page, however short it is.

@@ -15,8 +15,9 @@ use pivotwell_runtime::narrow::try_extend;
 use pivotwell_runtime::uuids;
 
 use super::flat;
-use super::numbers::{Number, Numbers};
+use super::numbers::{Number, Numbers, width_of};
 use super::packed::{Codes, Column, Packed, Storage, Values};
+use super::repeats::Repeats;
 use super::strings::StringsBuilder;
 use super::texts::SPARE_BYTES;
 use super::uuids::{UUID_BYTES, Uuids};
@@ -177,6 +178,13 @@ impl ColumnPacker {
 
     /// A plain column is only joined, and not put in `order`.
     fn pack(&mut self, order: &[u32], out: &mut Vec<u8>) -> Result<Column> {
+        let found = match &self.values {
+            Collected::Numbers(numbers) => numbers.pack_repeats(order, out),
+            Collected::Uuids(words) => Repeats::pack(words, order, |_| 8 * UUID_BYTES, out),
+            Collected::Strings(_) | Collected::Plain(..) => None,
+        };
+        let (repeats, stored) = found.unzip();
+        let stored = stored.as_deref().unwrap_or(order);
         let values = match &mut self.values {
             Collected::Plain(pieces, bytes) => {
                 let pieces = std::mem::take(pieces);
@@ -184,16 +192,16 @@ impl ColumnPacker {
                 let pieces: Vec<_> = pieces.iter().map(AsRef::as_ref).collect();
                 return flat::copy(&pieces).map(Column::Plain);
             }
-            Collected::Numbers(numbers) => numbers.pack(order, out),
+            Collected::Numbers(numbers) => numbers.pack(stored, out),
             Collected::Strings(strings) => strings.pack(order, out),
-            Collected::Uuids(words) => Values::Uuids(Uuids::pack(words, order, out)),
+            Collected::Uuids(words) => Values::Uuids(Uuids::pack(words, stored, out)),
         };
         let valid = self.valid.finish().map(|valid| {
             let bits = valid.validity();
             let bit = |row: u32| u64::from(bits[row as usize / 8] >> (row % 8) & 1);
             Numbers::pack_unsigned((valid.null_count() < valid.len()).into(), order, bit, out)
         });
-        Ok(Column::Coded(Codes { values, valid }))
+        Ok(Column::Coded(Codes { values, repeats, valid }))
     }
 }
 
@@ -231,6 +239,16 @@ impl NumbersBuilder {
             4 * short.len() + 8 * longs,
             4 * short.capacity() + 8 * (long.capacity() + high.capacity()),
         )
+    }
+
+    fn pack_repeats(&self, order: &[u32], out: &mut Vec<u8>) -> Option<(Repeats, Vec<u32>)> {
+        match self {
+            Self { short, long, .. } if long.is_empty() => {
+                Repeats::pack(short, order, width_of, out)
+            }
+            Self { long, high, .. } if high.is_empty() => Repeats::pack(long, order, width_of, out),
+            _ => None,
+        }
     }
 
     fn pack(&mut self, order: &[u32], out: &mut Vec<u8>) -> Values {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, BooleanBufferBuilder, GenericByteViewArray, RecordBatch,
-    make_array,
+    UInt32Array, make_array,
 };
 use arrow::buffer::{Buffer, NullBuffer};
+use arrow::compute::take;
 use arrow::datatypes::{
     ArrowNativeType, BinaryViewType, ByteViewType, DataType, Field, SchemaRef, StringViewType,
 };
@@ -55,13 +56,46 @@ fn unpack_column(stretches: &[Stretch], position: usize, field: &Field) -> Resul
         let (column, rows) = (&packed.columns[column], &stretch.rows);
         pieces.push(Piece { column, bytes: &packed.bytes, rows });
     }
+    let has_repeats =
+        |it: &Piece<'_>| matches!(it.column, Column::Coded(it) if it.repeats.is_some());
+    match pieces.iter().any(has_repeats) {
+        true => spell_out(&pieces, wanted, flat),
+        false => unpack_pieces(&pieces, wanted, flat),
+    }
+}
+
+/// Unpacks each stored value once, and then gives it to all of its rows.
+fn spell_out(pieces: &[Piece<'_>], wanted: &DataType, flat: DataType) -> Result<ArrayRef> {
+    let mut positions = Vec::with_capacity(count_rows(pieces));
+    let (mut stored, mut first) = (Vec::with_capacity(pieces.len()), 0);
+    for &Piece { column, bytes, rows } in pieces {
+        let (column, repeats, own) = match column {
+            Column::Coded(codes) => {
+                let bare = Codes { repeats: None, valid: None, ..*codes };
+                (Column::Coded(bare), codes.repeats, codes.stored(bytes, rows))
+            }
+            Column::Plain(array) => (Column::Plain(array.clone()), None, rows.clone()),
+        };
+        match repeats {
+            Some(repeats) => repeats.positions(bytes, rows, first, &mut positions),
+            None => positions.extend(first..first + own.len() as u32),
+        }
+        first += own.len() as u32;
+        stored.push((column, bytes, own));
+    }
+    let stored = stored.iter().map(|(column, bytes, rows)| Piece { column, bytes, rows });
+    let values = unpack_pieces(&Vec::from_iter(stored), wanted, flat)?;
+    take(&values, &UInt32Array::new(positions.into(), nulls(pieces)), None)
+}
+
+fn unpack_pieces(pieces: &[Piece<'_>], wanted: &DataType, flat: DataType) -> Result<ArrayRef> {
     let is_coded = |piece: &Piece<'_>| matches!(piece.column, Column::Coded(_));
     let array = match Storage::of(&flat) {
         Storage::Strings if *wanted != flat || pieces.iter().any(is_coded) => match flat {
-            DataType::Utf8 => strings::<StringViewType>(&pieces)?,
-            _ => strings::<BinaryViewType>(&pieces)?,
+            DataType::Utf8 => strings::<StringViewType>(pieces)?,
+            _ => strings::<BinaryViewType>(pieces)?,
         },
-        _ if pieces.iter().all(is_coded) => numbers(&pieces, &flat)?,
+        _ if pieces.iter().all(is_coded) => numbers(pieces, &flat)?,
         _ => {
             let array = |piece: &Piece<'_>| match piece.column {
                 Column::Plain(array) => {

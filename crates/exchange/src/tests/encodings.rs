@@ -43,7 +43,9 @@ fn draw_numbers(random: &mut ChaCha8Rng, rows: usize) -> Vec<i64> {
     let base = pick(random, &[0, 0, -100, i64::MIN, i64::MAX]);
     let (factor, shift) = (pick(random, &[1, 1, -1, 1000]), random.random_range(0..=64));
     let draw = |_| (random.random::<u64>().unbounded_shr(shift) as i64).wrapping_mul(factor);
-    (0..rows).map(draw).map(|it| it.wrapping_add(base)).collect()
+    let numbers = Vec::from_iter((0..rows).map(draw).map(|it| it.wrapping_add(base)));
+    let repeats = pick(random, &[1, 1, 3, 700]);
+    (0..rows).map(|row| numbers[row / repeats]).collect()
 }
 
 /// `of_uuids` is the chance that nearly all are UUIDs.
@@ -162,4 +164,17 @@ fn a_uuid_is_packed_into_sixteen_bytes_also_after_few_rows_and_among_nulls() {
     let packed = packer.pack(None).unwrap();
     assert_eq!(packed.bytes.len() / 9000, 16);
     assert!(crate::unpack::unpack(&[packed.into()], &rows.schema()).unwrap() == rows);
+}
+
+#[test]
+fn the_key_that_neighbouring_rows_share_is_sent_once() {
+    let sent = |lines_an_order: i64| {
+        let mut cluster = Cluster::new(1, IN_MEMORY);
+        let keys = (0..60_000).map(|row| row / lines_an_order * 123_456_791 % (1 << 36));
+        let rows = batch_of(vec![Arc::new(Int64Array::from_iter_values(keys))]);
+        let size = cluster.write(0, &sink(0..1, Layout::Hashed(vec![ColumnId(0)])), &rows).size;
+        let request = Request::whole("0", QUERY, AttemptId(0), EXCHANGE, size.rows);
+        8 * cluster.store(0).reply(request).map(|it| it.stored_bytes()).sum::<usize>() / 60_000
+    };
+    assert_eq!([1, 4].map(sent), [36, 10], "bits a row");
 }
