@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// With more, the counters of a sort would not stay in the cache.
 const MOST_CELLS: usize = 16 << 10;
+/// The place of a cell in its index is usually guessed to within so many.
+const GUESSED_WITHIN: usize = 32;
 /// A reader wastes up to one step at each end of its range.
 const STEPS_A_READER: usize = 4;
 
@@ -97,8 +99,24 @@ impl CellIndex {
 
     /// The rows of the cells that begin below `prefix`.
     pub fn rows_below(&self, prefix: u32) -> usize {
-        let below = &self.cells[..self.cells.partition_point(|&(own, _)| own < prefix)];
-        below.last().map_or(0, |&(_, end)| end as usize)
+        self.cells[..self.cells_below(prefix)].last().map_or(0, |&(_, end)| end as usize)
+    }
+
+    /// A reader visits each run once, so each step of a binary search would miss the cache. Hashes are even,
+    /// and the search begins around a guess.
+    fn cells_below(&self, prefix: u32) -> usize {
+        let (cells, all, is_below) =
+            (&self.cells, self.prefixes(), |it: &(u32, u32)| it.0 < prefix);
+        let share = u64::from(prefix.clamp(all.start, all.end) - all.start) * cells.len() as u64;
+        let guess = (share / all.len().max(1) as u64) as usize;
+        let mut near =
+            guess.saturating_sub(GUESSED_WITHIN)..cells.len().min(guess + GUESSED_WITHIN);
+        if near.start > 0 && !is_below(&cells[near.start - 1]) {
+            near = 0..near.start;
+        } else if cells.get(near.end).is_some_and(is_below) {
+            near = near.end..cells.len();
+        }
+        near.start + cells[near].partition_point(is_below)
     }
 
     /// The rows of the cells that have any of the `wanted` prefixes, and of those that have no others.
