@@ -9,8 +9,11 @@ use crate::cost::Costs;
 
 /// Slices are cut so that a call moves this much.
 pub const BYTES_OF_A_CALL: f64 = 1_048_576.0;
-/// One more hop for so many bytes costs about as much as a call does.
+/// One more hop for so many bytes costs about as much as one more peer does, among the first number of
+/// holders for each slot of a worker. A peer costs more with each further one, up to the second: its connection
+/// is cold, its reply is gathered from shorter stretches, and each wave of slices waits for the slowest of all.
 const BYTES_WORTH_A_HOP: f64 = BYTES_OF_A_CALL / 2.0;
+const DEARER_PEERS: (f64, f64) = (64.0, 512.0);
 /// So few workers may as well all call each other.
 const FEW_WORKERS: u32 = 16;
 /// A grid would save a reader of so few holders less than the wait for one more stage.
@@ -67,7 +70,10 @@ impl Costs {
         let route = |&Scatter { holders, bytes }: &Scatter| {
             let credit = mean.clamp(bytes, MOST_CREDIT * bytes);
             let direct = most_readers(holders, credit);
-            let without_a_hop = most_readers(holders, credit * BYTES_OF_A_CALL / BYTES_WORTH_A_HOP);
+            let peers = (holders * workers) as f64 / self.slots() as f64;
+            let dearness = peers.clamp(DEARER_PEERS.0, DEARER_PEERS.1) / DEARER_PEERS.0;
+            let hops = credit / (BYTES_WORTH_A_HOP * dearness);
+            let without_a_hop = most_readers(holders, hops * BYTES_OF_A_CALL);
             let by_grid = match self.shuffle_route {
                 ShuffleRoute::Grid => true,
                 ShuffleRoute::Direct | ShuffleRoute::Fetch if readers > 1 => false,
@@ -113,17 +119,30 @@ mod tests {
     use super::*;
     use crate::Capacity;
 
-    /// Whether each input goes through the grid, if a pair of 256 workers has so many MiB of it.
-    fn by_grid<const N: usize>(pairs: [f64; N]) -> Vec<bool> {
+    /// Whether each input goes through the grid, if a pair of so many `workers`, of so many `slots`, has so many MiB of it.
+    fn by_grid_among<const N: usize>(workers: u32, slots: u32, pairs: [f64; N]) -> Vec<bool> {
         let worker_memory = Bytes::mib(4096);
-        let capacity = Capacity { workers: 256, slots: 8192, worker_memory, queries: 0 };
-        let inputs =
-            pairs.map(|mib| Scatter { holders: 256, bytes: mib * 65_536.0 * BYTES_OF_A_CALL });
+        let capacity = Capacity { workers, slots: slots * workers, worker_memory, queries: 0 };
+        let bytes = |mib| mib * f64::from(workers * workers) * BYTES_OF_A_CALL;
+        let inputs = pairs.map(|mib| Scatter { holders: workers as usize, bytes: bytes(mib) });
         Costs::new(capacity, &Settings::default())
-            .routes(&inputs, 8192)
+            .routes(&inputs, capacity.slots as usize)
             .iter()
             .map(|route| route.by_grid)
             .collect()
+    }
+
+    fn by_grid<const N: usize>(pairs: [f64; N]) -> Vec<bool> {
+        by_grid_among(256, 32, pairs)
+    }
+
+    #[test]
+    fn among_many_small_workers_a_pair_needs_more_to_go_directly() {
+        assert_eq!([by_grid_among(256, 1, [1.9]), by_grid_among(256, 1, [2.0])], [[true], [false]]);
+        assert_eq!(
+            [by_grid_among(1000, 1, [3.9]), by_grid_among(1000, 1, [4.0])],
+            [[true], [false]]
+        );
     }
 
     #[test]
