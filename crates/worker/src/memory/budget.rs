@@ -86,7 +86,7 @@ impl Budget {
     /// A writer that is short of memory makes short runs, and those are costly to read from disk.
     pub fn outputs(&self) -> Bytes {
         let spare = self.open().saturating_sub(self.slots * WORKING_BYTES);
-        Bytes(spare.clamp(self.pool / 16, self.pool / 5 * 2) as u64)
+        Bytes(spare.clamp(self.pool / 16, self.pool / 5 * 3) as u64)
     }
 
     pub fn footers(&self) -> usize {
