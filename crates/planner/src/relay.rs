@@ -21,6 +21,7 @@ mod route;
 mod routing;
 mod shuffle;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +31,7 @@ use pivotwell_protocol::{
     Piece, Selection, Sink, Size, Slice, Source, StageId, Step,
 };
 
-use self::grid::Grid;
+pub(crate) use self::grid::Grid;
 use self::levels::Levels;
 use self::lots::lots_of;
 pub use self::routing::{Bypass, Homes, Routing, Tie};
@@ -44,6 +45,8 @@ use crate::stage::{PlannedSlice, Stage};
 const BYTES_WORTH_A_TREE: f64 = 8.0 * route::BYTES_OF_A_CALL;
 /// Clear of the stages that the plan has, and of the scheduler's own.
 const FIRST_STAGE: u32 = 1 << 30;
+/// Slices keep to the holders of their rows only if none of those has so many times a worker's share.
+const MOST_SHARES_AT_HOME: f64 = 8.0;
 /// The ranges of a lone reader.
 const WHOLE: [(BucketRange, f64); 1] = [(ALL_BUCKETS, 1.0)];
 
@@ -94,6 +97,30 @@ impl Planner {
         };
         let is_merged = calls_all && self.merge_states(stage, parts, forced);
         self.relay_shuffle(stage, (calls_all && !is_merged).then_some(parts), forced);
+        if matches!(pipeline.cut, Cut::Anywhere | Cut::HotBuckets) && stage.slices.len() > 1 {
+            self.keep_at_holders(stage, parts, forced.is_some());
+        }
+    }
+
+    /// For a stage that was cut where its `parts` lie. An idle stranger would have each slice's holder send it
+    /// all of its rows, which can be more work than the slice, and would soon have called every worker.
+    fn keep_at_holders(&self, stage: &mut Stage, parts: &[Blocks], is_forced: bool) {
+        let mut homes = BTreeMap::new();
+        for planned in &stage.slices {
+            let Some(home) = planned.near else { return };
+            *homes.entry(home).or_insert(0.0) += planned.rows;
+        }
+        let workers = self.costs.capacity.workers as usize;
+        let share = homes.values().sum::<f64>() / workers.min(stage.slices.len()) as f64;
+        if !is_forced && homes.values().any(|&rows| rows > MOST_SHARES_AT_HOME * share) {
+            return;
+        }
+        let holders = self.estimates.scatter(parts).holders;
+        stage.routing.homes = Some(Homes {
+            inputs: vec![Vec::new(); stage.slices.len()],
+            teams: Grid::new(&self.estimates, parts.iter(), workers).teams_by_row(),
+            tie: if homes.len() < holders { Tie::None } else { Tie::Input },
+        });
     }
 
     /// For an aggregate without keys: each holder merges its own states, and then each row of the grid.
@@ -155,7 +182,7 @@ impl Planner {
     ) -> ExchangeId {
         let exchange = self.estimates.add_exchange(layout.clone(), Size::default());
         let source = Source::Exchange { columns: columns_read };
-        let sink = Sink { exchange, columns, layout, sketch: Vec::new() };
+        let sink = Sink::new(exchange, columns, layout);
         self.hand_over(Stage {
             scan: None,
             build_tables: Default::default(),

@@ -27,6 +27,7 @@ use crate::estimates::Estimates;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::Origin;
 use crate::query::Filing;
+use crate::relay::Grid;
 use crate::stage::{Launched, PlannedSlice};
 
 /// Slices for each slot. More even out the end of a stage, but each slice of a shuffle calls on
@@ -212,9 +213,20 @@ impl Slicer<'_> {
             return vec![of_blocks(parts.to_vec())];
         }
         if held.len() > MOST_SLICES_FOR_LOCALITY.max(2 * count) {
-            return spread(
-                pack(held.into_values().flatten(), target).into_iter().map(of_blocks).collect(),
-            );
+            // A slice reads within one row of the grid, where its worker has connections anyway.
+            let workers = self.costs.capacity.workers as usize;
+            let grid = Grid::new(self.estimates, parts.iter(), workers);
+            let mut rows = BTreeMap::<_, Vec<_>>::new();
+            for (holder, units) in held {
+                let units = units.into_iter().map(|(weight, it)| (weight, (holder, it)));
+                rows.entry(grid.row_of(holder)).or_default().extend(units);
+            }
+            let slices = rows.into_values().flat_map(|units| pack(units.into_iter(), target));
+            let portion = |(number, units): (usize, Vec<_>)| {
+                let (holders, blocks): (Vec<_>, _) = units.into_iter().unzip();
+                Portion { near: Some(holders[number % holders.len()]), ..of_blocks(blocks) }
+            };
+            return spread(slices.enumerate().map(portion).collect());
         }
         let slices = held.into_iter().flat_map(|(holder, units)| {
             pack(units.into_iter(), target).into_iter().map(move |blocks| (holder, blocks))

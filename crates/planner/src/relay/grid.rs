@@ -67,6 +67,10 @@ impl Grid {
         self.workers.partition_point(|&other| other < worker)
     }
 
+    pub fn row_of(&self, worker: WorkerId) -> usize {
+        self.place_of(worker) / self.width
+    }
+
     /// The places of each row.
     pub fn rows(&self) -> impl Iterator<Item = Range<usize>> {
         (0..self.len()).step_by(self.width).map(|first| first..self.len().min(first + self.width))

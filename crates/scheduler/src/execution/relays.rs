@@ -33,9 +33,13 @@ const SLOTS_FOR_A_RELAY: u32 = 4;
 impl StageEntry {
     /// How many of its tasks `worker` may be sent beyond its slots. It is the same for every relay, and more
     /// than for any other stage, or those would keep the last slices of an earlier relay from ever starting.
+    /// A stage that stays with its rows has as many, since it cannot use another worker's room. A whole row
+    /// of the grid waits for a pack, which takes no time, so that has one more.
     pub(super) fn relays_beside_slots(&self, worker: &Worker) -> usize {
-        let is_relay = self.stage.is_relay && self.homes.is_some();
-        if is_relay { 2 + (worker.hello.slots / SLOTS_FOR_A_RELAY) as usize } else { 0 }
+        let Some(homes) = &self.homes else { return 0 };
+        let stays = self.tie() == Some(Tie::Input) && homes.relayed.is_empty();
+        let beside = 2 + (worker.hello.slots / SLOTS_FOR_A_RELAY) as usize;
+        if self.stage.is_relay || stays { beside + usize::from(self.is_pack()) } else { 0 }
     }
 
     /// Whether a second attempt at a slice that has so many seconds `left` is worth the bytes that it would
