@@ -276,7 +276,7 @@ mod tests {
             let names: ArrayRef = Arc::new(StringViewArray::from_iter_values(names));
             let batch = RecordBatch::try_from_iter_with_nullable([("c0", names, true)]).unwrap();
             let (columns, layout) = (vec![ColumnId(0); 2], Layout::Result);
-            let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: vec![] };
+            let sink = Sink::new(EXCHANGE, columns, layout);
             let mut writer = store.writer(QUERY, ATTEMPT, &sink, &batch.schema(), 1).unwrap();
             writer.push(&batch).unwrap();
             let (output, expected) = (writer.finish().unwrap(), batch.project(&[0, 0]).unwrap());

@@ -142,7 +142,7 @@ impl Cluster {
 }
 
 fn sink(columns: Range<u32>, layout: Layout) -> Sink {
-    Sink { exchange: EXCHANGE, columns: columns.map(ColumnId).collect(), layout, sketch: vec![] }
+    Sink::new(EXCHANGE, columns.map(ColumnId).collect(), layout)
 }
 
 fn hashed_by(key: u32) -> Sink {

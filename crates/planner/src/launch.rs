@@ -50,6 +50,14 @@ struct Storage<'a> {
     /// The operator that alone will read it. A side of a join, a shared subplan and a round of a
     /// recursion can each come to have several readers.
     reader: Option<&'a Operator>,
+    /// A row that has NULL in any of these need not be stored.
+    required: &'a [ColumnId],
+}
+
+impl<'a> Storage<'a> {
+    fn new(layout: &'a Layout) -> Self {
+        Self { layout, strict: false, reader: None, required: &[] }
+    }
 }
 
 impl Planner {
@@ -64,11 +72,8 @@ impl Planner {
             for (index, plan) in shared.iter_mut().enumerate().rev() {
                 if let Some(held_back) = self.shared_wanted[index] {
                     let needed = &plan.columns();
-                    let storage = Storage {
-                        layout: &Layout::Hashed(Vec::new()),
-                        strict: false,
-                        reader: None,
-                    };
+                    let layout = &Layout::Hashed(Vec::new());
+                    let storage = Storage::new(layout);
                     self.store(plan, storage, Demand { held_back, ..Demand::of(needed) });
                 }
             }
@@ -121,7 +126,11 @@ impl Planner {
                         *plan = split;
                         return self.prepare(plan, demand);
                     }
-                    let storage = Storage { layout, strict: true, reader: Some(&apply.operator) };
+                    let storage = Storage {
+                        strict: true,
+                        reader: Some(&apply.operator),
+                        ..Storage::new(layout)
+                    };
                     self.store(&mut apply.input, storage, below);
                     pipelines.clear();
                 }
@@ -137,12 +146,8 @@ impl Planner {
             Plan::Filling(filling) => self.fill(filling, demand.held_back),
             Plan::Recursive(recursive) => {
                 let needed = &recursive.columns.iter().copied().collect();
-                let storage = Storage {
-                    layout: &Layout::Hashed(recursive.columns.clone()),
-                    strict: false,
-                    reader: None,
-                };
-                self.store(&mut recursive.round, storage, Demand { needed, ..demand });
+                let layout = &Layout::Hashed(recursive.columns.clone());
+                self.store(&mut recursive.round, Storage::new(layout), Demand { needed, ..demand });
             }
             Plan::Awaited(Awaited::Shared(index), _) => {
                 *self.shared_wanted[*index].get_or_insert(true) &= demand.held_back
@@ -181,9 +186,10 @@ impl Planner {
             && pipelines.first_mut().is_some_and(|pipeline| !pipeline.try_align(&keys))
         {
             if built || !below.held_back {
+                let required = &self.required_keys(join, Side::Probe);
                 self.store_side(
                     &mut join.probe,
-                    Storage { layout: &Layout::Hashed(keys), strict: true, reader: None },
+                    Storage { strict: true, required, ..Storage::new(&Layout::Hashed(keys)) },
                     if built { Demand { keys: demand.keys, ..below } } else { below },
                 );
             }
@@ -235,10 +241,18 @@ impl Planner {
         let layout = &Layout::Hashed(join.key_columns(Side::Build));
         let decided = join.history.weighed || !legality::may_change_strategy(join);
         let strict = join.strategy == Strategy::Shuffle && decided;
-        let storage = Storage { layout, strict, reader: None };
+        let required = &self.required_keys(join, Side::Build);
+        let storage = Storage { strict, required, ..Storage::new(layout) };
         let needed = &self.estimates.needed_of(join, Side::Build, demand.needed);
         let keys = &demand.and_keys(join, Side::Build);
         self.store_side(&mut join.build, storage, Demand { needed, keys, decisive: true, ..demand })
+    }
+
+    /// The keys without which a row of `side` leaves no trace. The reference run stores such rows too.
+    fn required_keys(&self, join: &Join, side: Side) -> Vec<ColumnId> {
+        let keys = join.keys.iter().zip(join.key_columns(side));
+        let drops = |key| self.settings.adaptive && legality::drops_unmatched(join, side, key);
+        keys.filter(|(key, _)| drops(key)).map(|(_, column)| column).collect()
     }
 
     /// As [`Self::store`], for a side of a join. If the side only reads a table, that is noted, since
@@ -301,6 +315,7 @@ impl Planner {
             (exchange.enough, exchange.by_round) = (enough.or(first_of_series), by_round);
             exchange.leading = first_of_series.map(|_| Rows(0));
             exchange.has_one_reader = storage.reader.is_some();
+            exchange.required = storage.required.to_vec();
             filling.sketched = demand.keys.clone();
             self.fill(&mut filling, false);
             kept.push(Plan::Filling(Box::new(filling)));
@@ -334,6 +349,7 @@ impl Planner {
             exchange: filling.exchange,
             columns: filling.columns.clone(),
             sketch: sketch.collect(),
+            required: self.estimates.exchange(filling.exchange).required.clone(),
             layout,
         };
         let demand = Demand { keys: &filling.sketched, ..Demand::of(needed) };
@@ -344,7 +360,7 @@ impl Planner {
         let is_at_risk = |pipeline: &Pipeline| pipeline.marks_vary && !pipeline.path.is_empty();
         if streams && pipelines.iter().any(is_at_risk) {
             let layout = &Layout::Hashed(Vec::new());
-            self.store(input, Storage { layout, strict: false, reader: None }, demand);
+            self.store(input, Storage::new(layout), demand);
             pipelines = self.prepare(input, demand);
         }
         for mut pipeline in pipelines {

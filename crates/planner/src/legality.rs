@@ -135,7 +135,12 @@ pub fn needs_marks(join: &Join) -> bool {
 
 /// Whether a probe row that matches no build row on `key` can be dropped without a trace.
 pub fn may_filter_probe(join: &Join, key: &JoinKey) -> bool {
-    let dropped = !join.kind.preserves(Side::Probe) || join.kind == JoinKind::Semi(Side::Probe);
+    drops_unmatched(join, Side::Probe, key)
+}
+
+/// The same, for a row of either `side`.
+pub fn drops_unmatched(join: &Join, side: Side, key: &JoinKey) -> bool {
+    let dropped = !join.kind.preserves(side) || join.kind == JoinKind::Semi(side);
     dropped && !key.null_safe
 }
 

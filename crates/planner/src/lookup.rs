@@ -364,7 +364,7 @@ fn count_files(rows: &TableRows) -> usize {
 }
 
 fn sink(exchange: ExchangeId, columns: Vec<ColumnId>, layout: Layout) -> Sink {
-    Sink { exchange, columns, layout, sketch: Vec::new() }
+    Sink::new(exchange, columns, layout)
 }
 
 fn all_of(part: ExchangeId) -> Vec<Blocks> {

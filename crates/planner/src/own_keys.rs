@@ -73,7 +73,7 @@ impl Planner {
         let exchange = self.estimates.add_exchange(layout.clone(), expected);
         self.estimates.exchange_mut(exchange).scans = self.estimates.scans_of(&input);
         let diverted = Plan::Awaited(Awaited::Marks(exchange), columns.clone());
-        let sink = Sink { exchange, columns, layout, sketch: Vec::new() };
+        let sink = Sink::new(exchange, columns, layout);
         let own = input.apply(Operator::Divert(Diversion { key, field: None, sink }));
         Some(branches(own, diverted, above))
     }

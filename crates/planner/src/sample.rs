@@ -158,6 +158,7 @@ impl Planner {
             columns: keys.clone(),
             layout: Layout::Discarded,
             sketch: keys,
+            required: Vec::new(),
         });
         let stage = self.launch(&pipeline, fragment, portions, None);
         self.samples.push(stage);

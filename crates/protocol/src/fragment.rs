@@ -479,7 +479,7 @@ pub struct Marks {
 impl Marks {
     pub fn sink(&self) -> Sink {
         let Self { exchange, columns } = self.clone();
-        Sink { exchange, layout: Layout::Hashed(columns.clone()), columns, sketch: Vec::new() }
+        Sink::new(exchange, columns.clone(), Layout::Hashed(columns))
     }
 }
 
@@ -491,6 +491,15 @@ pub struct Sink {
     pub layout: Layout,
     /// Columns to summarize in [`Output::sketches`](crate::Output::sketches).
     pub sketch: Vec<ColumnId>,
+    /// A row that has NULL in any of these is left out, since the join that reads it would drop it.
+    pub required: Vec<ColumnId>,
+}
+
+impl Sink {
+    /// It keeps every row, and summarizes nothing.
+    pub fn new(exchange: ExchangeId, columns: Vec<ColumnId>, layout: Layout) -> Self {
+        Self { exchange, columns, layout, sketch: Vec::new(), required: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

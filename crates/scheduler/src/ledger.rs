@@ -624,7 +624,7 @@ mod tests {
     /// Stage `id` reads the exchange of that number, and writes the next.
     pub(super) fn stage(id: u32, is_relay: bool) -> Stage {
         let (exchange, layout) = (ExchangeId(id + 1), Layout::Hashed(vec![]));
-        let sink = Sink { exchange, columns: vec![], layout, sketch: vec![] };
+        let sink = Sink::new(exchange, vec![], layout);
         let source = Source::Exchange { columns: vec![] };
         let selection = Selection::Buckets(ALL_BUCKETS);
         let blocks = Blocks { exchange: ExchangeId(id), outputs: 0..1, selection };

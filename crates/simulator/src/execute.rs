@@ -58,6 +58,7 @@ impl Execution<'_> {
                 Step::Join(join) => self.join(join, &rows, &mut counts, &mut stored)?,
             };
         }
+        rows.retain(|row| !rows::pick(row, &fragment.sink.required).contains(&None));
         counts.written = self.weighted(rows.len());
         stored.insert(0, store(fragment.sink.clone(), &rows));
         let outputs = stored.iter().map(|stored| self.summarize(stored)).collect();
@@ -274,12 +275,7 @@ impl Execution<'_> {
         let joined = condition.join(probe, &build, &join.output, join.marks.is_none());
         if let Some(marks) = &join.marks {
             let layout = Layout::Hashed(marks.columns.clone());
-            let sink = Sink {
-                exchange: marks.exchange,
-                columns: marks.columns.clone(),
-                layout,
-                sketch: Vec::new(),
-            };
+            let sink = Sink::new(marks.exchange, marks.columns.clone(), layout);
             stored.push(store(sink, &joined.matched_build));
         }
         let (probed, yielded) = (self.weighted(probe.len()), self.weighted(joined.rows.len()));

@@ -115,7 +115,13 @@ impl Bench {
     ) -> Result<()> {
         self.store.discard_query(QUERY);
         let columns = (0..4).map(ColumnId).collect();
-        let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: sketch.to_vec() };
+        let sink = Sink {
+            exchange: EXCHANGE,
+            columns,
+            layout,
+            sketch: sketch.to_vec(),
+            required: Vec::new(),
+        };
         let mut writer =
             self.store.writer(QUERY, AttemptId(0), &sink, &batches[0].schema(), readers)?;
         batches.iter().try_for_each(|batch| writer.push(batch))?;

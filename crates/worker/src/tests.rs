@@ -158,7 +158,7 @@ fn series(column: ColumnId, steps: Vec<Step>, layout: Layout) -> Fragment {
         key_ranges: Vec::new(),
         output: vec![column],
     };
-    let sink = Sink { exchange: ExchangeId(0), columns: vec![column], layout, sketch: Vec::new() };
+    let sink = Sink::new(ExchangeId(0), vec![column], layout);
     Fragment { source: Source::Scan(scan), steps, sink, multiways: Vec::new() }
 }
 

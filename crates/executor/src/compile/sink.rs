@@ -6,7 +6,9 @@ use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::AsArray;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::buffer::NullBuffer;
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -15,8 +17,8 @@ use parking_lot::Mutex;
 use pivotwell_exchange::{Members, OutputStore, OutputWriter};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_protocol::{
-    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Output, QueryId,
-    Rows, Sink, StepPositions, Task,
+    AttemptId, AttemptUsage, Bytes, ColumnId, Counts, Finished, Fragment, JoinId, Layout, Output,
+    QueryId, Rows, Sink, StepPositions, Task,
 };
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::meter::Meter;
@@ -106,8 +108,17 @@ impl Progress {
 /// A writer that can be finished once.
 type Writer = Arc<Mutex<Option<OutputWriter>>>;
 
-fn push(writer: &Writer, batch: &arrow::array::RecordBatch) -> Result<()> {
+fn push(writer: &Writer, batch: &RecordBatch) -> Result<()> {
     writer.lock().as_mut().ok_or_else(run_twice)?.push(batch)
+}
+
+fn without_nulls(batch: RecordBatch, columns: &[usize]) -> Result<RecordBatch> {
+    let nulls = columns.iter().map(|&column| batch.column(column).logical_nulls());
+    let present = nulls.fold(None, |all, own| NullBuffer::union(all.as_ref(), own.as_ref()));
+    match present.filter(|it| it.null_count() > 0) {
+        Some(present) => Ok(filter_record_batch(&batch, &present.into_inner().into())?),
+        None => Ok(batch),
+    }
 }
 
 /// The values of a key as a user would write them, each cut short.
@@ -178,6 +189,8 @@ impl Outputs {
 pub struct SinkExec {
     input: Plan,
     rows: Writer,
+    /// The positions of the sink's required columns.
+    required: Vec<usize>,
     is_result: bool,
     outputs: Arc<Outputs>,
     progress: Arc<Progress>,
@@ -193,7 +206,9 @@ impl SinkExec {
     ) -> Result<Self> {
         let rows = outputs.writer(sink, &input.schema())?;
         rows.lock().iter_mut().for_each(|it| it.share(std::mem::take(&mut outputs.members)));
+        let position = |id: &ColumnId| input.schema().index_of(&id.to_string());
         Ok(Self {
+            required: sink.required.iter().map(position).collect::<Result<_, _>>()?,
             rows,
             input,
             is_result: sink.layout == Layout::Result,
@@ -211,6 +226,7 @@ impl SinkExec {
     async fn write(self, mut batches: SendableRecordBatchStream) -> Result<()> {
         let mut pace = Pace::new();
         while let Some(batch) = batches.try_next().await? {
+            let batch = without_nulls(batch, &self.required)?;
             push(&self.rows, &batch)?;
             self.progress.written.fetch_add(batch.num_rows() as u64, Relaxed);
             pace.tick().await;

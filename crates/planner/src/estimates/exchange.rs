@@ -76,6 +76,8 @@ pub struct Exchange {
     pub is_partial: bool,
     /// It only brings rows together for the one operator above it.
     pub has_one_reader: bool,
+    /// See [`Sink::required`](pivotwell_protocol::Sink::required).
+    pub required: Vec<ColumnId>,
 }
 
 #[derive(Clone, Debug)]
@@ -117,6 +119,7 @@ impl Exchange {
             repeatable: true,
             is_partial: false,
             has_one_reader: false,
+            required: Vec::new(),
         }
     }
 

@@ -401,7 +401,7 @@ impl Ledger {
 fn sink_for(fragment: &Fragment, exchange: ExchangeId) -> Sink {
     let side = fragment.side_sinks().find(|sink| sink.exchange == exchange);
     let Sink { columns, layout, .. } = side.unwrap_or_else(|| fragment.sink.clone());
-    Sink { exchange, columns, layout, sketch: Vec::new() }
+    Sink::new(exchange, columns, layout)
 }
 
 #[cfg(test)]
@@ -414,7 +414,7 @@ mod tests {
     fn the_copy_on_a_worker_that_was_only_silent_replaces_one_that_is_gone() {
         let (exchange, stage, first, second) =
             (ExchangeId(0), StageId(0), WorkerId(1), WorkerId(2));
-        let sink = Sink { exchange, columns: vec![], layout: Layout::Result, sketch: vec![] };
+        let sink = Sink::new(exchange, vec![], Layout::Result);
         let source = Source::Exchange { columns: vec![] };
         let slice = Input { pieces: vec![], buckets: ALL_BUCKETS };
         let mut ledger = Ledger::default();

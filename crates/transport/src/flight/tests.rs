@@ -148,7 +148,7 @@ impl Pair {
 
 fn write(holder: &OutputStore, batch: &RecordBatch) {
     let (columns, layout) = (vec![ColumnId(0)], Layout::Result);
-    let sink = Sink { exchange: EXCHANGE, columns, layout, sketch: vec![] };
+    let sink = Sink::new(EXCHANGE, columns, layout);
     let mut writer = holder.writer(QUERY, AttemptId(0), &sink, &batch.schema(), 1).unwrap();
     writer.push(batch).unwrap();
     writer.finish().unwrap();

@@ -68,7 +68,7 @@ async fn stored_outputs_give_way() {
     let values = Arc::new(Int64Array::from_iter_values(0..4 << 20));
     let batch = RecordBatch::try_from_iter([(column.to_string(), values as _)]).unwrap();
     let (columns, layout) = (vec![column], Layout::Result);
-    let sink = Sink { exchange: ExchangeId(0), columns, layout, sketch: Vec::new() };
+    let sink = Sink::new(ExchangeId(0), columns, layout);
     let mut writer = store.writer(QueryId(1), AttemptId(0), &sink, &batch.schema(), 1).unwrap();
     writer.push(&batch).unwrap();
     writer.finish().unwrap();
