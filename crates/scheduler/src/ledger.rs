@@ -157,6 +157,8 @@ pub struct ExchangeEntry {
     /// If a relay writes the exchange: how many of its outputs have yet to be written for the first
     /// time.
     pub unwritten: usize,
+    /// If so, its positions in the order of their commits. One that was made again is listed again.
+    written: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -523,6 +525,7 @@ impl Ledger {
             if let Some(position) = place {
                 let before = std::mem::replace(&mut exchange.outputs[position], committed);
                 exchange.unwritten -= usize::from(before.address.is_empty());
+                exchange.written.extend(entry.stage.is_relay.then_some(position));
                 exchange.lost.remove(&position);
                 exchange.unattended.remove(&position);
                 if is_second_source {

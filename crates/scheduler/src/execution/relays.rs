@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pivotwell_planner::{Homes, Tie};
-use pivotwell_protocol::WorkerId;
 use pivotwell_protocol::profile::DiscardReason;
+use pivotwell_protocol::{ExchangeId, WorkerId};
 
 use super::QueryExecution;
 use crate::context::Context;
@@ -17,9 +17,9 @@ use crate::ledger::{Attempt, StageEntry};
 use crate::locality::Choice;
 use crate::workers::Worker;
 
-/// A worker that has just gained room is nearly always among so many of the least loaded.
-const LEAST_LOADED: usize = 8;
 const RELAYS_TRIED: usize = 4;
+/// A worker that is in no team looks at so many homes for one to help.
+const HOMES_OF_AN_OUTSIDER: usize = 64;
 /// A shorter slice would be begun at its home before another worker had made its calls.
 const SHORTEST_TO_MOVE: Duration = Duration::from_millis(20);
 /// In nanoseconds. A slice that computes for longer than this on each byte is less work to send than to run.
@@ -81,90 +81,77 @@ impl QueryExecution {
         is_usable: impl Fn(WorkerId, &Worker) -> bool,
         has_room: impl Fn(&Worker) -> bool,
     ) -> Option<Choice> {
-        let index = entry.homes.as_ref()?;
+        let (index, Homes { teams, .. }) =
+            (entry.homes.as_ref()?, entry.stage.routing.homes.as_ref()?);
         // However slow a holder is, its pack takes no time there.
-        let wanted = |id, it: &Worker| {
-            is_usable(id, it) && (entry.is_pack() || self.exclusions.favours(id, cx.now))
+        let usable = |id| {
+            let is_favoured = entry.is_pack() || self.exclusions.favours(id, cx.now);
+            cx.workers.get(id).filter(|it| is_favoured && it.takes_work() && is_usable(id, it))
         };
-        let at_home = |(id, worker): (WorkerId, &Worker)| {
-            let waiting =
-                index.waiting_at(id).filter(|_| has_room(worker) && wanted(id, worker))?;
-            Some(Choice::Run(self.first_ready(entry, waiting)?, id))
+        let first = entry.waiting.first().map_or(0, |&it| it);
+        let helps =
+            |id| usable(id).filter(|it| has_room(it) && entry.suits(it, first, cx.workers.slots()));
+        let is_spare = |&id: &WorkerId| {
+            cx.workers.get(id).is_some_and(Worker::is_idle)
+                && index.waiting_at(id).is_none()
+                && helps(id).is_some()
         };
-        if let Some(choice) = cx.workers.by_load().take(LEAST_LOADED).find_map(at_home) {
-            return Some(choice);
-        }
-        // One step starts many attempts, and a stage that waits for its relays is asked before each.
-        let relays = index.relayed.iter().map(|&id| self.ledger.commits_to_relay(id));
-        let news = (cx.now, entry.timing.commits + relays.sum::<u32>());
-        if index.searched_in_vain.get() == Some(news) {
-            return None;
-        }
-        let choice = self.search_homes(cx, entry, free, wanted, has_room);
-        index.searched_in_vain.set(choice.is_none().then_some(news));
-        choice
+        let team = |id| index.team_of(id).into_iter().flat_map(|team| &teams[team]).copied();
+        let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
+        let may_move = entry.is_worth_moving() && cx.workers.get(free)?.is_idle();
+        let take_over = |helper| {
+            let any = index.team_of(helper).map_or(HOMES_OF_AN_OUTSIDER, |_| 0);
+            let homes = team(helper).chain(index.homes().take(any));
+            let behind = homes.filter_map(|home| {
+                let waiting = index.waiting_at(home)?;
+                let slice = waiting.first().copied().filter(is_ready)?;
+                usable(home).is_some_and(|it| !has_room(it)).then_some((waiting.len(), slice))
+            });
+            Some(Choice::Run(behind.max()?.1, helper))
+        };
+        let ask = |id, awaited: &mut Vec<_>| {
+            let Some(waiting) = index.waiting_at(id) else {
+                return (may_move && is_spare(&id)).then(|| take_over(id))?;
+            };
+            match usable(id) {
+                Some(worker) if has_room(worker) => {
+                    Some(Choice::Run(self.first_ready(entry, waiting, awaited)?, id))
+                }
+                Some(_) => None,
+                None => {
+                    let slice = waiting.iter().copied().find(is_ready)?;
+                    let able = team(id).filter_map(|id| Some((id, helps(id)?)));
+                    let least_loaded = able.min_by_key(|(_, worker)| worker.running.len());
+                    Some(Choice::Run(slice, least_loaded.map_or(free, |it| it.0)))
+                }
+            }
+        };
+        let helpers = teams.iter().flatten().copied().chain([free]).filter(|_| may_move);
+        let agenda = &mut *index.agenda.borrow_mut();
+        agenda.catch_up(cx.workers, index.relayed.iter().map(|&id| (id, self.ledger.written(id))));
+        agenda.search(ask).or_else(|| {
+            agenda.begin_sweep(cx.now, cx.workers.count()).then_some(())?;
+            agenda.extend(index.homes());
+            agenda.search(ask).or_else(|| {
+                agenda.extend(helpers.filter(|&id| index.waiting_at(id).is_none()));
+                agenda.search(ask)
+            })
+        })
     }
 
     /// Of the slices `waiting` at one home. A fetch that lacks one holder's pack must not hold up those from
-    /// the other holders. The slices of a join all wait for the same parcel.
-    fn first_ready(&self, entry: &StageEntry, waiting: &BTreeSet<usize>) -> Option<usize> {
-        let tried = waiting.iter().take(if entry.stage.is_relay { RELAYS_TRIED } else { 1 });
-        tried.copied().find(|&slice| self.ledger.has_relayed_inputs(entry, slice))
-    }
-
-    /// Looks at every home that has a slice waiting.
-    fn search_homes(
+    /// the other holders. The slices of a join all wait for the same parcel. Adds what it `awaited` in vain.
+    fn first_ready(
         &self,
-        cx: &Context<'_>,
         entry: &StageEntry,
-        free: WorkerId,
-        wanted: impl Fn(WorkerId, &Worker) -> bool,
-        has_room: impl Fn(&Worker) -> bool,
-    ) -> Option<Choice> {
-        let (index, Homes { teams, .. }) =
-            (entry.homes.as_ref()?, entry.stage.routing.homes.as_ref()?);
-        let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
-        let usable = |id| cx.workers.get(id).filter(|it| it.takes_work() && wanted(id, it));
-        let helps = |id| {
-            let suits = |it: &&Worker| {
-                has_room(it)
-                    && entry.suits(
-                        it,
-                        entry.waiting.first().map_or(0, |&it| it),
-                        cx.workers.slots(),
-                    )
-            };
-            usable(id).filter(suits)
-        };
-        let team = |home| index.team_of(home).into_iter().flat_map(|team| &teams[team]).copied();
-        let mut behind = Vec::new();
-        for (home, waiting) in index.waiting() {
-            match usable(home) {
-                Some(worker) if has_room(worker) => {
-                    if let Some(slice) = self.first_ready(entry, waiting) {
-                        return Some(Choice::Run(slice, home));
-                    }
-                }
-                Some(_) => behind.push((waiting.len(), home)),
-                None => {
-                    let Some(slice) = waiting.iter().copied().find(is_ready) else { continue };
-                    let able = team(home).filter_map(|id| Some((id, helps(id)?)));
-                    let least_loaded = able.min_by_key(|(_, worker)| worker.running.len());
-                    return Some(Choice::Run(slice, least_loaded.map_or(free, |it| it.0)));
-                }
-            }
-        }
-        if !entry.is_worth_moving() || !cx.workers.get(free)?.is_idle() {
-            return None;
-        }
-        let is_spare = |&id: &WorkerId| {
-            index.waiting_at(id).is_none() && helps(id).is_some_and(Worker::is_idle)
-        };
-        behind.sort_unstable_by(|a, b| b.cmp(a));
-        behind.into_iter().find_map(|(_, home)| {
-            let slice = index.waiting_at(home)?.first().copied().filter(is_ready)?;
-            let outsider = || Some(free).filter(|&id| index.team_of(id).is_none() && is_spare(&id));
-            Some(Choice::Run(slice, team(home).find(is_spare).or_else(outsider)?))
+        waiting: &BTreeSet<usize>,
+        awaited: &mut Vec<(ExchangeId, usize)>,
+    ) -> Option<usize> {
+        let tried = waiting.iter().take(if entry.stage.is_relay { RELAYS_TRIED } else { 1 });
+        tried.copied().find(|&slice| {
+            let missing = self.ledger.missing_relayed_input(entry, slice);
+            awaited.extend(missing);
+            missing.is_none()
         })
     }
 

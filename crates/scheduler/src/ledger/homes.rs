@@ -1,12 +1,15 @@
 //! The waiting slices of a stage that has [`Homes`], by the worker that each should run on.
 
-use std::cell::Cell;
+mod agenda;
+
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use pivotwell_planner::{Homes, Stage};
 use pivotwell_protocol::{Blocks, ExchangeId, Fragment, Step, WorkerId};
+
+use self::agenda::Agenda;
 
 #[derive(Debug)]
 pub struct HomeIndex {
@@ -21,8 +24,7 @@ pub struct HomeIndex {
     /// position of its join and its exchange.
     bare: Fragment,
     sides: Vec<(usize, ExchangeId)>,
-    /// The time, and the commits of the stage and its relays, when all homes were last searched in vain.
-    pub searched_in_vain: Cell<Option<(Duration, u32)>>,
+    pub agenda: RefCell<Agenda>,
 }
 
 impl HomeIndex {
@@ -54,7 +56,7 @@ impl HomeIndex {
             readers,
             bare,
             sides,
-            searched_in_vain: Cell::default(),
+            agenda: RefCell::default(),
         };
         waiting.iter().for_each(|&slice| index.set_waiting(stage, slice, true));
         Some(Box::new(index))
@@ -65,6 +67,7 @@ impl HomeIndex {
         let own = self.waiting.entry(home).or_default();
         if is_waiting {
             own.insert(slice);
+            self.agenda.get_mut().extend([home]);
         } else {
             own.remove(&slice);
         }
@@ -84,9 +87,9 @@ impl HomeIndex {
         self.waiting.get(&home)
     }
 
-    /// Each home that has slices waiting, and those.
-    pub fn waiting(&self) -> impl Iterator<Item = (WorkerId, &BTreeSet<usize>)> {
-        self.waiting.iter().map(|(&home, slices)| (home, slices))
+    /// Those that have slices waiting.
+    pub fn homes(&self) -> impl Iterator<Item = WorkerId> {
+        self.waiting.keys().copied()
     }
 
     /// The slices that read the same outputs as one of them does with these `blocks`. Of a relay, none.

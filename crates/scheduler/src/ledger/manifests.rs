@@ -3,7 +3,7 @@
 //! A task that reads a small share of a wide exchange is told of that share alone, so what the
 //! coordinator sends for a stage grows with what is read, and not with outputs times workers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use pivotwell_protocol::{
@@ -132,7 +132,7 @@ fn manifest<'a>(
     only: Option<Vec<u32>>,
 ) -> Manifest {
     let mut manifest = Manifest { exchange, holders: Vec::new(), outputs: Vec::new(), only };
-    let mut numbers = BTreeMap::new();
+    let mut numbers = HashMap::new();
     for entry in entries {
         let number = || {
             manifest.holders.push(entry.address.clone());

@@ -85,9 +85,9 @@ impl Ledger {
         }
     }
 
-    /// How often a slice of the relay that writes `exchange` has committed.
-    pub fn commits_to_relay(&self, exchange: ExchangeId) -> u32 {
-        self.relay_of(exchange).map_or(0, |relay| self.stages[&relay].timing.commits)
+    /// The positions that a relay has written in `exchange`, in the order of their commits.
+    pub fn written(&self, exchange: ExchangeId) -> &[usize] {
+        self.exchanges.get(&exchange).map_or(&[], |entry| &entry.written)
     }
 
     pub(super) fn relay_of(&self, exchange: ExchangeId) -> Option<StageId> {
@@ -106,12 +106,22 @@ impl Ledger {
 
     /// Whether all that `slice` reads [in parts](StageEntry::reads_in_parts) can be read now.
     pub fn has_relayed_inputs(&self, entry: &StageEntry, slice: usize) -> bool {
-        entry.relayed_inputs(slice).iter().all(|Blocks { exchange, outputs, .. }| {
+        self.missing_relayed_input(entry, slice).is_none()
+    }
+
+    /// The place of one such output that cannot.
+    pub fn missing_relayed_input(
+        &self,
+        entry: &StageEntry,
+        slice: usize,
+    ) -> Option<(ExchangeId, usize)> {
+        entry.relayed_inputs(slice).iter().find_map(|Blocks { exchange, outputs, .. }| {
             let (entry, read) =
                 (&self.exchanges[exchange], outputs.start as usize..outputs.end as usize);
-            let is_written = |output: &OutputEntry| !output.address.is_empty();
-            entry.lost.range(read.clone()).next().is_none()
-                && (entry.unwritten == 0 || entry.outputs[read].iter().rev().all(is_written))
+            let lost = entry.lost.range(read.clone()).next().copied();
+            let unsure = if entry.unwritten > 0 { read } else { 0..0 };
+            let unwritten = || unsure.rev().find(|&at| entry.outputs[at].address.is_empty());
+            Some((*exchange, lost.or_else(unwritten)?))
         })
     }
 
