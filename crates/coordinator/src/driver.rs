@@ -138,7 +138,7 @@ impl Driver {
             steps: Histogram::new(STEP_SECONDS),
             events: Counter::default(),
         };
-        let actor = Actor::new(driver.clone());
+        let actor = Actor::new(driver.clone()).map_err(Error::internal)?;
         let thread = std::thread::Builder::new().name("scheduler".into()).stack_size(STACK_BYTES);
         // Without this thread the coordinator would be up and do nothing, so it crashes, and says so.
         let run = move || {

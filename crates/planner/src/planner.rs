@@ -22,6 +22,11 @@ use crate::translate::Translator;
 
 /// Each report that is followed costs planning and a journal entry, several times a second.
 const MOST_SLICES_FOLLOWED: usize = 512;
+/// With so many slots, cutting a stage may take long. So may the review of so many joins.
+const MANY_SLOTS: usize = 128;
+const MANY_JOINS: usize = 6;
+/// A recursion that has had more stages would spend more on copies of its planner than on planning.
+const MOST_STAGES_COPIED: usize = 256;
 
 /// What the scheduler must do, in this order.
 #[derive(Clone, Debug)]
@@ -83,6 +88,7 @@ pub struct Planner {
     /// The review in which it has paused.
     pub(crate) review: Option<Review>,
     pub(crate) is_paused: bool,
+    pauses_early: bool,
     steps_taken: i64,
     /// The largest divergence that the plan has not been reconsidered for.
     pub(crate) surprise: Option<Surprise>,
@@ -142,6 +148,7 @@ impl Planner {
             gates: BTreeMap::new(),
             review: None,
             is_paused: false,
+            pauses_early: false,
             steps_taken: 0,
             surprise: None,
             greatest_surprise: None,
@@ -156,7 +163,7 @@ impl Planner {
             next_join,
             next_broadcast: BroadcastId::default(),
         };
-        if planner.chaos.as_ref().is_some_and(Chaos::pauses) {
+        if planner.pauses_at_random() {
             planner.estimates.effort.pause_wherever_possible();
         }
         planner.add_audits(query.audits);
@@ -269,9 +276,35 @@ impl Planner {
         self.is_paused
     }
 
+    /// From now on it also pauses before any planning that may take long, so that the caller can have
+    /// another thread [go on](Self::go_on_to_the_end).
+    pub fn pause_early(&mut self) {
+        self.pauses_early = true;
+    }
+
     pub fn go_on(&mut self) -> Vec<Command> {
         self.estimates.effort.resume();
-        if self.is_paused { self.advance() } else { self.answer() }
+        if self.is_paused { self.advance_now() } else { self.answer() }
+    }
+
+    /// Only chaos has it pause again.
+    pub fn go_on_to_the_end(&mut self) -> Vec<Command> {
+        let mut commands = self.go_on();
+        while self.is_paused && !self.pauses_at_random() {
+            commands.extend(self.go_on());
+        }
+        commands
+    }
+
+    fn pauses_at_random(&self) -> bool {
+        self.chaos.as_ref().is_some_and(Chaos::pauses)
+    }
+
+    fn may_take_long(&self) -> bool {
+        let is_review_due = self.surprise.is_some() || self.owes_review();
+        self.costs.slots() >= MANY_SLOTS && self.stages.len() <= MOST_STAGES_COPIED
+            || is_review_due && self.plans.iter().flat_map(Plan::joins).count() >= MANY_JOINS
+            || self.pauses_at_random()
     }
 
     /// The steps that the last call has taken, each of about 100 ns.
@@ -540,6 +573,14 @@ impl Planner {
     }
 
     pub(crate) fn advance(&mut self) -> Vec<Command> {
+        if self.pauses_early && !self.is_opening() && (self.is_paused || self.may_take_long()) {
+            self.is_paused = true;
+            return self.answer();
+        }
+        self.advance_now()
+    }
+
+    fn advance_now(&mut self) -> Vec<Command> {
         self.is_paused = false;
         if self.is_opening() {
             return self.answer();

@@ -8,7 +8,7 @@ use pivotwell_protocol::{
     Result, Rows, Save, Totals, WorkerId,
 };
 
-use crate::execution::Replayed;
+use crate::execution::{Planned, Planning, Replayed};
 use crate::scan_task::ScanTask;
 use crate::trace::Trace;
 
@@ -34,6 +34,8 @@ pub enum Event {
     Disconnected { worker: WorkerId },
     /// The answer to [`Action::Collect`].
     Collected { query: QueryId, attempt: AttemptId, outcome: Result<(), Failure> },
+    /// The answer to [`Action::Plan`].
+    Planned { query: QueryId, planned: Box<Planned> },
     /// The answer to [`Action::Locate`].
     Located { query: QueryId, files: Vec<(FileId, Location)> },
     /// The client has this many rows of the answer.
@@ -67,6 +69,8 @@ pub enum Action {
         worker: WorkerId,
         task: Box<ScanTask>,
     },
+    /// [Run](Planning::run) this on another thread, and hand the scheduler the event that comes of it.
+    Plan(Planning),
     /// Drop this on another thread, since that takes long.
     Free(Box<dyn std::fmt::Debug + Send>),
     /// End this worker's stream.
@@ -123,7 +127,7 @@ pub enum Action {
         query: QueryId,
         outcome: Result<()>,
         totals: Totals,
-        planner: Box<Planner>,
+        planner: Arc<Planner>,
         trace: Box<Trace>,
     },
 }

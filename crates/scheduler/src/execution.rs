@@ -9,6 +9,7 @@ mod late_holders;
 mod need;
 mod outgrown;
 mod placement;
+mod planning;
 mod precautions;
 mod recovery;
 mod relays;
@@ -18,6 +19,8 @@ mod state;
 mod takeover;
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner};
@@ -30,6 +33,8 @@ use pivotwell_protocol::{
 use self::bounding::Underway;
 use self::need::LaterStages;
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
+use self::planning::Instruction;
+pub use self::planning::{Outcome, Planned, Planning};
 use self::precautions::Precautions;
 use self::state::{QueryState, Standing};
 use self::takeover::Takeover;
@@ -41,7 +46,7 @@ use crate::event::Action;
 use crate::exclusions::Exclusions;
 use crate::expenses::{Activity, Expenses};
 use crate::journal::{Commit, Entry, Journal};
-use crate::ledger::{Attempt, Dismissed, Ledger};
+use crate::ledger::{Attempt, Dismissed, Ledger, StageEntry};
 use crate::missing::MissingFiles;
 use crate::poison::{self, Poison};
 use crate::release::{Page, PageState, Releases};
@@ -59,7 +64,10 @@ const LARGE_LEDGER: usize = 1024;
 pub struct QueryExecution {
     term: Term,
     state: QueryState,
-    planner: Box<Planner>,
+    /// It is shared only while another thread [goes on from it](planning).
+    planner: Arc<Planner>,
+    /// What has come meanwhile.
+    put_off: VecDeque<(AttemptId, Outcome)>,
     deployment: Deployment,
     ledger: Ledger,
     journal: Journal,
@@ -168,14 +176,16 @@ impl QueryExecution {
 impl QueryExecution {
     pub fn new(
         term: Term,
-        planner: Box<Planner>,
+        mut planner: Box<Planner>,
         program: bytes::Bytes,
         recoverable: bool,
     ) -> Self {
+        planner.pause_early();
         Self {
             term,
             state: QueryState::Executing(Standing::Queued { admission_budget: Duration::ZERO }),
-            planner,
+            planner: planner.into(),
+            put_off: VecDeque::new(),
             deployment: Deployment::new(program),
             ledger: Ledger::default(),
             journal: Journal::new(recoverable),
@@ -213,17 +223,6 @@ impl QueryExecution {
 
     pub fn start(&mut self, cx: &mut Context<'_>) {
         self.enter(cx, &Entry::Started);
-    }
-
-    /// Whether its planner has run out of fuel, and waits for [`Self::continue_planning`].
-    pub fn is_planning(&self) -> bool {
-        self.planner.is_paused() && matches!(self.state, QueryState::Executing(_))
-    }
-
-    pub fn continue_planning(&mut self, cx: &mut Context<'_>) {
-        if self.is_planning() {
-            self.enter(cx, &Entry::Continue);
-        }
     }
 
     pub fn fail(&mut self, error: Error) {
@@ -297,7 +296,7 @@ impl QueryExecution {
             Entry::LookupNeedsFiles(ref keys) => {
                 self.consult(cx, |planner| planner.locate_keys(keys));
             }
-            Entry::Continue => self.consult(cx, Planner::go_on),
+            Entry::Continue => self.consult(cx, Planner::go_on_to_the_end),
             Entry::StartedOver => self.void_all(cx),
             Entry::Counted { stage, slice, ref counts } => {
                 self.consult(cx, |planner| planner.progress(stage, slice, counts));
@@ -339,27 +338,38 @@ impl QueryExecution {
 
     /// Tells the planner something, and does what it answers. Only an [`Entry`] may lead here.
     fn consult(&mut self, cx: &mut Context<'_>, tell: impl FnOnce(&mut Planner) -> Vec<Command>) {
+        self.trace.begin(cx.now, &self.planner);
+        let (planner, versions) =
+            (Arc::make_mut(&mut self.planner), Arc::make_mut(&mut self.trace.versions));
+        let instructions =
+            planning::consult(planner, versions, self.journal.is_recoverable(), tell);
+        self.obey(cx, instructions);
+    }
+
+    fn obey(&mut self, cx: &mut Context<'_>, instructions: Vec<Instruction>) {
         let query = self.term.query;
-        for command in self.trace.consult(cx.now, &mut self.planner, tell) {
+        for instruction in instructions {
+            let command = match instruction {
+                Instruction::Launch { entry, digest } => {
+                    self.launch(cx, *entry, digest);
+                    continue;
+                }
+                Instruction::Other(command) => *command,
+            };
             match command {
                 Command::Record(adaptation) => {
                     self.totals.plan_version = adaptation.version;
                     let rows_streamed = self.totals.rows_streamed;
                     self.journal.log(Adaptation { rows_streamed, ..adaptation });
                 }
-                Command::Launch(mut stage) => {
-                    self.later_stages.is_stale = true;
-                    self.journal.note_launch(&stage);
-                    if let Some(takeover) = &self.takeover {
-                        stage.rename_workers(|worker| takeover.current_id(worker));
-                    }
-                    self.ledger.add_stage(stage);
-                }
+                Command::Launch(_) => self.fail(Error::internal("a stage was not prepared")),
                 Command::Extend { stage, slices, uncut } => {
+                    self.trace.add_slices(stage, slices.len());
                     self.journal.note_slices(&slices);
                     self.ledger.extend_stage(stage, slices, uncut);
                 }
                 Command::Divide { stage, slice, parts } => {
+                    self.trace.add_slices(stage, parts.len() - 1);
                     self.journal.note_slices(&parts);
                     self.ledger.divide_slice(stage, slice, parts);
                 }
@@ -392,6 +402,16 @@ impl QueryExecution {
         }
     }
 
+    fn launch(&mut self, cx: &Context<'_>, mut entry: StageEntry, digest: u64) {
+        self.later_stages.is_stale = true;
+        self.trace.launched(cx.now, &entry.stage);
+        self.journal.note_launch(digest);
+        if let Some(takeover) = &self.takeover {
+            entry.rename_hints(|worker| takeover.current_id(worker));
+        }
+        self.ledger.add_entry(entry);
+    }
+
     /// The planner has finished. All that is left is to get the released pages to the client.
     fn finish(&mut self, cx: &mut Context<'_>) {
         self.state.finish(Ok(()));
@@ -416,6 +436,7 @@ impl QueryExecution {
             return;
         }
         self.later_stages.refresh(&self.planner, cx.now);
+        self.send_planner_away(cx);
         self.releases.collect(cx, self.term.query, &self.ledger);
         let delivered = self.releases.deliver(cx, self.term.query, &self.journal);
         let QueryState::Finishing(_, outcome) = &self.state else { return };
@@ -448,19 +469,14 @@ impl QueryExecution {
         }
         let is_followed =
             self.ledger.stage(stage).is_planned() && matches!(self.state, QueryState::Executing(_));
-        if is_followed && self.planner.is_news(stage, slice, counts) {
+        if is_followed && !self.is_planner_away() && self.planner.is_news(stage, slice, counts) {
             self.enter(cx, &Entry::Counted { stage, slice, counts: Cow::Borrowed(counts) });
         }
     }
 
     /// Takes a worker's last report of an attempt. A slice of the result commits only once the
     /// coordinator has fetched its rows.
-    pub fn ended(
-        &mut self,
-        cx: &mut Context<'_>,
-        id: AttemptId,
-        outcome: Result<Finished, Failure>,
-    ) {
+    fn ended(&mut self, cx: &mut Context<'_>, id: AttemptId, outcome: Result<Finished, Failure>) {
         if let Some(error) = self.poison.verdict(id, &outcome) {
             return self.fail(error);
         }
@@ -502,7 +518,7 @@ impl QueryExecution {
             .is_some_and(|attempt| self.ledger.slice(attempt.stage, attempt.slice).places.is_some())
     }
 
-    pub fn collected(&mut self, cx: &mut Context<'_>, id: AttemptId, outcome: Result<(), Failure>) {
+    fn collected(&mut self, cx: &mut Context<'_>, id: AttemptId, outcome: Result<(), Failure>) {
         if self.refetched(cx.now, id, &outcome) {
             return;
         }

@@ -83,7 +83,7 @@ pub enum Entry<'a> {
         join: JoinId,
     },
     LookupNeedsFiles(WantedKeys),
-    /// The planner had run out of fuel, and goes on.
+    /// The planner had paused, and goes on.
     Continue,
     /// The disks had no room for relays, so the stages that had any read from the writers.
     Bypassed,
@@ -135,6 +135,18 @@ pub struct Journal {
     asked_at: Duration,
 }
 
+pub fn digest_of_stage(stage: &Stage) -> u64 {
+    add_slices(add_to_digest(0, &stage.fragment), &stage.slices)
+}
+
+fn add_slices(digest: u64, slices: &[PlannedSlice]) -> u64 {
+    slices.iter().fold(digest, |digest, it| add_to_digest(digest, &(&it.slice, &it.positions)))
+}
+
+fn add_to_digest(digest: u64, described: &impl Serialize) -> u64 {
+    xxh3_64_with_seed(&postcard::to_stdvec(described).unwrap_or_default(), digest)
+}
+
 impl Journal {
     pub fn new(recoverable: bool) -> Self {
         Self { recoverable, ..Self::default() }
@@ -154,19 +166,14 @@ impl Journal {
         self.last_pivot = self.await_save();
     }
 
-    pub fn note_launch(&mut self, stage: &Stage) {
-        self.add_to_digest(&stage.fragment);
-        self.note_slices(&stage.slices);
+    /// Takes the [`digest_of_stage`] of a stage that is launched.
+    pub fn note_launch(&mut self, digest: u64) {
+        self.digest = add_to_digest(self.digest, &digest);
     }
 
     pub fn note_slices(&mut self, slices: &[PlannedSlice]) {
-        slices.iter().for_each(|planned| self.add_to_digest(&(&planned.slice, &planned.positions)));
-    }
-
-    fn add_to_digest(&mut self, described: &impl Serialize) {
         if self.recoverable {
-            let described = postcard::to_stdvec(described).unwrap_or_default();
-            self.digest = xxh3_64_with_seed(&described, self.digest);
+            self.digest = add_slices(self.digest, slices);
         }
     }
 

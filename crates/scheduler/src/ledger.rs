@@ -205,6 +205,34 @@ impl SliceEntry {
 }
 
 impl StageEntry {
+    /// With all slices waiting.
+    pub fn new(stage: Stage) -> Self {
+        let mean = stage.slices.iter().map(|it| it.rows).sum::<f64>() / stage.slices.len() as f64;
+        let mut entry = Self {
+            reads: relays::reads_of(&stage),
+            slices: stage.slices.iter().map(|planned| SliceEntry::new(planned, mean)).collect(),
+            mean_rows: mean,
+            waiting: (0..stage.slices.len()).collect(),
+            locality: Locality::default(),
+            homes: None,
+            timing: Timing::default(),
+            committed_on: BTreeSet::new(),
+            not_before: Duration::ZERO,
+            refused: BTreeSet::new(),
+            copying: None,
+            stage,
+        };
+        entry.locality.extend(&entry.stage, &entry.slices, 0..entry.slices.len());
+        entry.index_homes();
+        entry
+    }
+
+    /// Translates each slice's preferred worker into the id that this coordinator knows it by.
+    pub fn rename_hints(&mut self, current_id: impl Fn(WorkerId) -> WorkerId) {
+        self.stage.rename_workers(current_id);
+        self.index_homes();
+    }
+
     /// Whether the planner follows the stage. It does not follow copiers and relays.
     pub fn is_planned(&self) -> bool {
         self.copying.is_none() && !self.stage.is_relay
@@ -254,24 +282,11 @@ impl Ledger {
         self.work_on.get(&worker).copied().unwrap_or_default()
     }
 
-    pub fn add_stage(&mut self, stage: Stage) {
-        let mean = stage.slices.iter().map(|it| it.rows).sum::<f64>() / stage.slices.len() as f64;
-        let mut entry = StageEntry {
-            reads: relays::reads_of(&stage),
-            slices: stage.slices.iter().map(|planned| SliceEntry::new(planned, mean)).collect(),
-            mean_rows: mean,
-            waiting: (0..stage.slices.len()).collect(),
-            locality: Locality::default(),
-            homes: None,
-            timing: Timing::default(),
-            committed_on: BTreeSet::new(),
-            not_before: Duration::ZERO,
-            refused: BTreeSet::new(),
-            copying: None,
-            stage,
-        };
-        entry.locality.extend(&entry.stage, &entry.slices, 0..entry.slices.len());
-        entry.index_homes();
+    fn add_stage(&mut self, stage: Stage) {
+        self.add_entry(StageEntry::new(stage));
+    }
+
+    pub fn add_entry(&mut self, mut entry: StageEntry) {
         self.reserve_places(&mut entry);
         self.wanting.insert(entry.stage.id);
         self.stages.entry(entry.stage.id).or_insert(entry);
@@ -333,12 +348,8 @@ impl Ledger {
         claimed
     }
 
-    /// Translates each slice's preferred worker into the id that this coordinator knows it by.
     pub fn rename_hints(&mut self, current_id: impl Fn(WorkerId) -> WorkerId) {
-        for entry in self.stages.values_mut() {
-            entry.stage.rename_workers(&current_id);
-            entry.index_homes();
-        }
+        self.stages.values_mut().for_each(|entry| entry.rename_hints(&current_id));
     }
 
     /// Attempts that begin from now on have no lower id than `first`.

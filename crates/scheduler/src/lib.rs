@@ -38,7 +38,7 @@ mod workers;
 
 pub use admission::{Elsewhere, Limits, Wait};
 pub use event::{Action, Event, Location};
-pub use execution::{Replayed, cannot_resume};
+pub use execution::{Planning, Replayed, cannot_resume};
 pub use scan_task::ScanTask;
 pub use scheduler::Scheduler;
 pub use trace::Trace;

@@ -21,7 +21,7 @@ use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::context::Context;
 use crate::due::DueOrders;
 use crate::event::{Action, Event};
-use crate::execution::{Placing, QueryExecution, WORKERS_CONSIDERED};
+use crate::execution::{Outcome, Placing, QueryExecution, WORKERS_CONSIDERED};
 use crate::poison;
 use crate::restarts::{self, Reliance, Restarts};
 use crate::shares::Shares;
@@ -44,8 +44,8 @@ pub struct Scheduler {
     running: BTreeMap<QueryId, QueryExecution>,
     /// The queries that have a slice to start.
     wanting: BTreeSet<QueryId>,
-    /// The queries whose planners have paused. Each step lets the first go on.
-    planning: VecDeque<QueryId>,
+    /// The queries that have put reports off while their planners were away. Each step lets the first catch up.
+    behind: VecDeque<QueryId>,
     admission: Admission,
     shares: Shares,
     due_orders: DueOrders,
@@ -73,16 +73,24 @@ impl Scheduler {
         self.step_all(now, [event])
     }
 
-    /// As [`Self::step_briefly`], but fills all the slots that it can, and names all files.
+    /// As [`Self::step_briefly`], but does all planning, fills all the slots that it can, and names all files.
     pub fn step_all(
         &mut self,
         now: Duration,
         events: impl IntoIterator<Item = Event>,
     ) -> Vec<Action> {
-        self.step_while(now, events, Self::has_more_to_place)
+        let mut actions = self.step_while(now, events, Self::has_more_to_place);
+        let mut done = 0;
+        while let Some(at) = actions[done..].iter().position(|it| matches!(it, Action::Plan(_))) {
+            done += at;
+            if let Action::Plan(planning) = actions.remove(done) {
+                actions.extend(self.step_while(now, [planning.run()], Self::has_more_to_place));
+            }
+        }
+        actions
     }
 
-    /// As [`Self::step_all`], but leaves planners that have paused to later steps.
+    /// As [`Self::step_all`], but leaves planning to the caller, and catching up to later steps.
     pub fn step_and_place(
         &mut self,
         now: Duration,
@@ -108,10 +116,10 @@ impl Scheduler {
         named.collect()
     }
 
-    /// Whether the last step, or a planner, ran out of effort. Any next step goes on from there, even
+    /// Whether the last step ran out of effort. Any next step goes on from there, even
     /// one with no event.
     pub fn has_more_to_place(&self) -> bool {
-        self.is_out_of_effort() || !self.planning.is_empty()
+        self.is_out_of_effort() || !self.behind.is_empty()
     }
 
     fn is_out_of_effort(&self) -> bool {
@@ -135,15 +143,15 @@ impl Scheduler {
         }
         let (mut actions, mut quiet) = (Vec::new(), !self.has_more_to_place());
         self.effort = 0;
-        let paused = self.planning.front().copied();
+        let behind = self.behind.front().copied();
         for event in events {
             quiet &=
                 matches!(event, Event::Tick | Event::Reported { report: Report::Heartbeat(_), .. });
             self.handle(event, &mut actions);
         }
-        if let Some(query) = paused {
-            self.planning.retain(|&other| other != query);
-            self.with_query(query, &mut actions, QueryExecution::continue_planning);
+        if let Some(query) = behind {
+            self.behind.retain(|&other| other != query);
+            self.with_query(query, &mut actions, QueryExecution::catch_up);
         }
         if !quiet || !actions.is_empty() {
             self.admit_and_place(&mut actions, MOST_OFFERS);
@@ -256,9 +264,13 @@ impl Scheduler {
             Event::Disconnected { worker } => self.remove_worker(worker, actions),
             Event::Collected { query, attempt, outcome } => {
                 self.with_query(query, actions, |execution, cx| {
-                    execution.collected(cx, attempt, outcome)
+                    execution.take_outcome(cx, attempt, Outcome::Collected(outcome))
                 })
             }
+            Event::Planned { query, planned } if self.running.contains_key(&query) => {
+                self.with_query(query, actions, |execution, cx| execution.planned(cx, *planned))
+            }
+            Event::Planned { planned, .. } => actions.push(Action::Free(planned)),
             Event::Located { query, files } => {
                 self.with_query(query, actions, |execution, cx| execution.located(cx, files))
             }
@@ -365,8 +377,7 @@ impl Scheduler {
                     let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
                     self.with_query(query, actions, |execution, cx| {
                         execution.used(cx, worker, *usage);
-                        execution.ended(cx, attempt, outcome);
-                        execution.expenses().reported(attempt);
+                        execution.take_outcome(cx, attempt, Outcome::Ended(outcome));
                     });
                     self.shares.divide(used);
                 }
@@ -616,8 +627,8 @@ impl Scheduler {
                 }
                 _ => {}
             }
-            if execution.is_planning() && !self.planning.contains(&query) {
-                self.planning.push_back(query);
+            if execution.is_behind() && !self.behind.contains(&query) {
+                self.behind.push_back(query);
             }
             self.shares.revise(query, execution.need(&self.workers));
             match execution.wants_slots() {

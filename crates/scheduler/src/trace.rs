@@ -4,9 +4,10 @@
 //! have ended: of those it keeps an even sample, another of the failures, and each stage's slowest.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_planner::{Command, Planner, Versions};
+use pivotwell_planner::{Planner, Stage, Versions};
 use pivotwell_protocol::profile::{
     AttemptOutcome, AttemptSpan, Breakdown, Fault, Profile, Progress, StageSpan, Timeline,
 };
@@ -23,7 +24,7 @@ pub(crate) const MAX_STAGES: usize = 200;
 pub struct Trace {
     /// When the planner was first consulted.
     began: Option<Duration>,
-    versions: Versions,
+    pub(crate) versions: Arc<Versions>,
     stages: BTreeMap<StageId, StageTrace>,
     names: BTreeMap<WorkerId, String>,
     running: BTreeMap<AttemptId, Attempt>,
@@ -82,34 +83,25 @@ impl Span {
 }
 
 impl Trace {
-    /// Tells the planner something, and notes the versions and stages that come of it.
-    pub(crate) fn consult(
-        &mut self,
-        now: Duration,
-        planner: &mut Planner,
-        tell: impl FnOnce(&mut Planner) -> Vec<Command>,
-    ) -> Vec<Command> {
+    /// To be called before each call of the planner.
+    pub(crate) fn begin(&mut self, now: Duration, planner: &Planner) {
         if self.began.is_none() {
             self.began = Some(now);
-            self.versions.observe(planner, &[]);
+            Arc::make_mut(&mut self.versions).observe(planner, &[]);
         }
-        let commands = tell(planner);
-        self.versions.observe(planner, &commands);
-        for command in &commands {
-            if let Command::Launch(stage) = command
-                && self.stages.len() < MAX_STAGES
-            {
-                let (version, slices) = (stage.version, stage.slices.len() as u64);
-                let trace =
-                    StageTrace { version, launched: now, ended: now, slices, ..Default::default() };
-                self.stages.insert(stage.id, trace);
-            } else if let Command::Extend { stage, slices, .. } = command {
-                self.stages.entry(*stage).and_modify(|it| it.slices += slices.len() as u64);
-            } else if let Command::Divide { stage, parts, .. } = command {
-                self.stages.entry(*stage).and_modify(|it| it.slices += parts.len() as u64 - 1);
-            }
+    }
+
+    pub(crate) fn launched(&mut self, now: Duration, stage: &Stage) {
+        if self.stages.len() < MAX_STAGES {
+            let (version, slices) = (stage.version, stage.slices.len() as u64);
+            let trace =
+                StageTrace { version, launched: now, ended: now, slices, ..Default::default() };
+            self.stages.insert(stage.id, trace);
         }
-        commands
+    }
+
+    pub(crate) fn add_slices(&mut self, stage: StageId, count: usize) {
+        self.stages.entry(stage).and_modify(|it| it.slices += count as u64);
     }
 
     /// What was replayed is shown at the start.

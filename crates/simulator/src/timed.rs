@@ -18,6 +18,7 @@ mod tails;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use faults::Fault;
@@ -83,7 +84,7 @@ pub struct Cluster {
     cases: BTreeMap<QueryId, (Case, Duration)>,
     next_query: QueryId,
     events: Vec<Event>,
-    last_ended: Option<(Box<Planner>, Box<Trace>)>,
+    last_ended: Option<(Arc<Planner>, Box<Trace>)>,
 }
 
 impl Cluster {
@@ -219,6 +220,7 @@ impl Cluster {
             }
             Action::Send { worker, order } => self.machines[worker.index()].obey(order),
             Action::SendScan { .. } => unreachable!("`step_all` names the files"),
+            Action::Plan(_) => unreachable!("`step_all` does the planning"),
             Action::Save { query, .. } => self.events.push(Event::Saved { query }),
             Action::Collect { query, attempt, .. } => {
                 self.events.push(Event::Collected { query, attempt, outcome: Ok(()) });

@@ -17,11 +17,13 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::dispatch::{Dispatcher, Outbox, Outgoing};
 use super::running::Delivery;
-use super::{Driver, Owned, TICK};
+use super::{Driver, Owned, STACK_BYTES, TICK};
 use crate::spool::Collected;
 
 /// The slots that these set free stand idle until the last of them has been taken up.
 const MOST_REPORTS_A_STEP: usize = 128;
+/// More than there are cores, so that a short query's planning need not wait for the end of long ones'.
+const MOST_PLANNING_THREADS: usize = 32;
 
 /// The channels in here are unbounded in type only: the scheduler bounds the tasks that a worker
 /// has, and the result that waits for a client.
@@ -54,6 +56,8 @@ pub enum Message {
 pub struct Actor {
     driver: Driver,
     runtime: tokio::runtime::Handle,
+    /// Only its pool of threads is used, for [`Action::Plan`] and [`Action::Free`].
+    planners: tokio::runtime::Runtime,
     started: Instant,
     links: HashMap<WorkerId, (Outbox, AbortHandle)>,
     dispatcher: Dispatcher,
@@ -74,20 +78,26 @@ struct Client {
 }
 
 impl Actor {
-    pub fn new(driver: Driver) -> Self {
+    pub fn new(driver: Driver) -> std::io::Result<Self> {
+        let planners = tokio::runtime::Builder::new_current_thread()
+            .thread_name("planner")
+            .thread_stack_size(STACK_BYTES)
+            .max_blocking_threads(MOST_PLANNING_THREADS)
+            .build()?;
         let (runtime, started) = (tokio::runtime::Handle::current(), driver.profile_cache.epoch);
         let (links, clients, coordinators) = Default::default();
         let (dispatcher, has_more_to_place) = (Dispatcher::start(), false);
-        Self {
+        Ok(Self {
             driver,
             runtime,
+            planners,
             started,
             links,
             dispatcher,
             has_more_to_place,
             clients,
             coordinators,
-        }
+        })
     }
 
     pub fn run(mut self, messages: &mpsc::Receiver<Message>) {
@@ -242,7 +252,12 @@ impl Actor {
         match action {
             Action::Send { worker, order } => self.send(worker, Outgoing::Order(order)),
             Action::SendScan { worker, task } => self.send(worker, Outgoing::Scan(task)),
-            Action::Free(remains) => drop(self.runtime.spawn_blocking(move || drop(remains))),
+            Action::Plan(planning) => {
+                let mailbox = self.driver.mailbox.clone();
+                self.planners
+                    .spawn_blocking(move || drop(mailbox.send(Message::Event(planning.run()))));
+            }
+            Action::Free(remains) => drop(self.planners.spawn_blocking(move || drop(remains))),
             Action::Disconnect { worker } => {
                 tracing::info!(%worker, "a worker left");
                 self.links.remove(&worker).inspect(|(_, hang_up)| hang_up.abort());

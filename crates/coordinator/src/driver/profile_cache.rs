@@ -45,7 +45,7 @@ struct Unsaved {
 }
 
 pub struct Ended {
-    pub planner: Box<Planner>,
+    pub planner: Arc<Planner>,
     trace: Box<Trace>,
     at: Duration,
     /// See [`SavedProfile::epoch`].
@@ -81,7 +81,7 @@ impl ProfileCache {
         &self,
         query: QueryId,
         epoch: Option<u32>,
-        planner: Box<Planner>,
+        planner: Arc<Planner>,
         trace: Box<Trace>,
     ) -> Arc<Ended> {
         let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed(), epoch });

@@ -93,7 +93,8 @@ impl QueryExecution {
         }
     }
 
-    /// Divides a waiting slice if it would take `worker` too long. Says whether it did.
+    /// Divides a waiting slice if it would take `worker` too long. Says whether it did, or will once the
+    /// planner is back.
     pub(super) fn divide_if_long(
         &mut self,
         cx: &mut Context<'_>,
@@ -115,7 +116,7 @@ impl QueryExecution {
         };
         let divides =
             ways > 1 && self.planner.may_divide(stage, slice, ways, self.ledger.is_relayed(entry));
-        if divides {
+        if divides && !self.is_planner_away() {
             self.enter(cx, &Entry::Divided { stage, slice, ways });
         }
         divides

@@ -156,7 +156,11 @@ impl QueryExecution {
                 Some(Choice::Run(slice, worker) | Choice::RunFromAfar(slice, worker, _))
                     if self.divide_if_long(cx, stage, (slice, worker)) =>
                 {
-                    return Placing::Divided;
+                    return if self.is_planner_away() {
+                        Placing::NotReady
+                    } else {
+                        Placing::Divided
+                    };
                 }
                 Some(Choice::Run(slice, worker)) => {
                     self.dispatch(cx, stage, slice, worker, None);
@@ -176,6 +180,7 @@ impl QueryExecution {
                 None if ready && !self.awaits_client(self.ledger.stage(stage)) => {
                     placing = Placing::NoRoom;
                 }
+                Some(Choice::CutMore) if self.is_planner_away() => {}
                 Some(Choice::CutMore) => {
                     self.enter(cx, &Entry::Cut(stage));
                     return Placing::Cut;

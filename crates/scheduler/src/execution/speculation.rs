@@ -74,6 +74,7 @@ impl QueryExecution {
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
         if self.files.hold_up_the_query()
             || self.journal.has_unsaved_pivot()
+            || !self.put_off.is_empty()
             || self.poison.has_suspects(&self.ledger)
         {
             return;

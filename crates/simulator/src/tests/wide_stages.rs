@@ -48,10 +48,15 @@ fn scan(scheduler: &Scheduler, id: u64, rows: u64, fetch: Option<u64>) -> Event 
     Event::Submitted { query: QueryId(id), user, planner, program, recoverable: false }
 }
 
-/// The query of each task that one step starts.
+/// The query of each task that one step starts. The planning that `event` asks for is done first.
 fn started(scheduler: &mut Scheduler, event: Option<Event>) -> Vec<QueryId> {
-    let actions = scheduler.step_briefly(Duration::ZERO, event).into_iter();
-    let orders = actions.filter_map(|action| match action {
+    let mut actions = scheduler.step_briefly(Duration::ZERO, event);
+    if let Some(Action::Plan(planning)) =
+        actions.extract_if(.., |it| matches!(it, Action::Plan(_))).last()
+    {
+        actions = scheduler.step_briefly(Duration::ZERO, [planning.run()]);
+    }
+    let orders = actions.into_iter().filter_map(|action| match action {
         Action::SendScan { task, .. } => Some(task.into_order()),
         _ => None,
     });

@@ -413,6 +413,11 @@ impl World {
             Action::Disconnect { worker } => self.hang_up(worker),
             Action::SendScan { .. } => unreachable!("`step_all` names the files"),
             Action::Start { .. } | Action::Free(_) | Action::Requeue { .. } => {}
+            Action::Plan(planning) => {
+                self.coverage.note("a planner went on apart from its scheduler");
+                let time = self.soon();
+                self.at(time, Happening::ToScheduler { at, event: planning.run() });
+            }
             Action::Retract { .. } => return Err("rows were taken back from a client".into()),
             Action::Locate { .. } => return Err("a file was sought that no task had missed".into()),
             Action::Save { query, save } => {

@@ -48,7 +48,8 @@ impl Agenda {
         for (exchange, written) in relays {
             let known = self.commits.insert(exchange, written.len()).unwrap_or(written.len());
             for &position in written.get(known..).unwrap_or_default() {
-                self.unasked.extend(self.awaiting.remove(&(exchange, position)).unwrap_or_default());
+                self.unasked
+                    .extend(self.awaiting.remove(&(exchange, position)).unwrap_or_default());
             }
         }
     }
