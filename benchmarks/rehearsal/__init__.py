@@ -12,8 +12,8 @@ on 16 workers.
                files, the clients and all messages are real. The workers pretend. They run a scan's
                filters on a thin table, and work out the rest from its distinct counts and hot keys.
                No rows move, no row is out of order, no table is analyzed, and no answer is checked.
-    crowd      On the stand-ins: the peak hour's mix as fast as it goes, and then 200 long queries
-               at once.
+    crowd      On the stand-ins: the peak hour's mix and lookups as fast as they go, and then 200
+               long queries at once.
     real       Real worker processes on thin, stored tables, with every answer checked against
                DuckDB. The exchange and its writers are real, but files and outputs are fewer than
                they would be.

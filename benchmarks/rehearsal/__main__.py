@@ -87,6 +87,7 @@ def walls_of(suite: str, is_real: bool, options: argparse.Namespace) -> Iterator
                 seconds, count = options.crowd_seconds, options.crowd_queries
                 for walls in (
                     crowd.peak_hour(stage, seconds),
+                    crowd.lookups(stage, seconds / 3),
                     crowd.long_queries(stage, count, seconds),
                 ):
                     yield from (f"on {shape}, {wall}" for wall in walls)

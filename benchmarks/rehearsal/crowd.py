@@ -1,11 +1,14 @@
 """What the coordinator allows when many queries run at once."""
 
 import contextlib
+import functools
 import itertools
+import multiprocessing
 import statistics
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import psycopg
 
@@ -15,11 +18,16 @@ from benchmarks.load.traffic import Traffic
 from benchmarks.rehearsal.clusters import Stage
 from benchmarks.rehearsal.queries import LONGEST_CANCEL_SECONDS
 from benchmarks.rehearsal.watch import watching
+from benchmarks.scale import lookups as of_parcels
+from benchmarks.scale.clients import PROCESSES
 from benchmarks.scale.peak_hour import LEFT_OUT
 from benchmarks.scale.steps import JOINS
 from harness import datasets
+from harness.cluster import RemoteCluster
 
 _LEAST_QUERIES_A_SECOND = 30
+_LEAST_LOOKUPS_A_SECOND = 2000
+_MOST_SCHEDULING = 0.5
 _MOST_MEMORY = 4 << 30
 _USERS = 600
 _CLIENTS = 32
@@ -46,6 +54,27 @@ def peak_hour(stage: Stage, seconds: float) -> Iterator[str]:
     yield from {f"{it.query.template} failed: {it.error}" for it in outcomes if it.error}
     if rate < _LEAST_QUERIES_A_SECOND:
         yield f"the peak hour's mix runs at {rate:.1f} queries a second"
+
+
+def _look_up(cluster: RemoteCluster, parcels: int, seconds: float, seed: int) -> list[str | None]:
+    """The error of each lookup that one process has made."""
+    queries = of_parcels.draw(parcels, Random(1))
+    with Traffic(cluster.connect) as traffic:
+        return [it.error for it in of_parcels.send(queries, seconds, traffic, Random(seed))]
+
+
+def lookups(stage: Stage, seconds: float) -> Iterator[str]:
+    """Those of the scale benchmark, on workers that take no time. Yields walls."""
+    assert stage.set_pace
+    stage.set_pace(0)
+    send = functools.partial(_look_up, stage.sql, stage.sizes()["shipments"].rows, seconds)
+    with multiprocessing.get_context("fork").Pool(PROCESSES) as pool, watching(stage) as watched:
+        errors = list(itertools.chain(*pool.map(send, range(PROCESSES), 1)))
+    rate, each = len(errors) / seconds, 1000 * watched.coordinator_seconds / len(errors)
+    print(f"lookups on {stage.shape}: {rate:,.0f} a second, {each:.2f} ms each; {watched}")
+    yield from {f"a lookup failed: {it}" for it in errors if it}
+    if rate < _LEAST_LOOKUPS_A_SECOND:
+        yield f"lookups run at {rate:,.0f} a second"
 
 
 def long_queries(stage: Stage, count: int, seconds: float) -> Iterator[str]:
@@ -94,6 +123,8 @@ def long_queries(stage: Stage, count: int, seconds: float) -> Iterator[str]:
     yield from errors
     if watched.memory > _MOST_MEMORY:
         yield f"{count} long queries take {watched.memory >> 20} MiB"
+    if (share := watched.scheduling_seconds / watched.seconds) > _MOST_SCHEDULING:
+        yield f"{count} long queries keep the scheduling thread {share:.0%} full"
     if watched.steps_over_20_ms:
         yield f"{count} long queries stall others for up to {1000 * watched.longest_step:g} ms"
     if max(cancels) > LONGEST_CANCEL_SECONDS:

@@ -24,15 +24,18 @@ def lookups(trial: Trial) -> None:
     def reference(sql: str) -> Expected:
         return in_any_order(trial.client.run(sql, adaptive="off").rows)
 
-    rng, last = Random(trial.options.seed), trial.true_sizes()["shipments"].rows
-    queries = [Query("lookup", _SQL.format(rng.randint(1, last)), "ada") for _ in range(_PARCELS)]
+    queries = draw(trial.true_sizes()["shipments"].rows, Random(trial.options.seed))
     yardstick = Yardstick(trial.client, queries, reference, tries=("on",))
-    send = functools.partial(_send, queries, trial.seconds)
-    _, figures = send_from_processes(trial, send, yardstick, {"ada"})
+    sender = functools.partial(send, queries, trial.seconds)
+    _, figures = send_from_processes(trial, sender, yardstick, {"ada"})
     alone = round(statistics.median(yardstick.seconds_alone.values()), 4)
     trial.save(seconds_alone=alone, clients=_CLIENTS, **figures)
 
 
-def _send(queries: list[Query], seconds: float, traffic: Traffic, rng: Random) -> list[Outcome]:
+def draw(parcels: int, rng: Random) -> list[Query]:
+    return [Query("lookup", _SQL.format(rng.randint(1, parcels)), "ada") for _ in range(_PARCELS)]
+
+
+def send(queries: list[Query], seconds: float, traffic: Traffic, rng: Random) -> list[Outcome]:
     endless = (queries[zipf(rng, _PARCELS, 1) - 1] for _ in itertools.count())
     return traffic.for_a_time(endless, _CLIENTS // PROCESSES, seconds)

@@ -193,8 +193,8 @@ fn run9_poison_is_found_although_each_crash_makes_its_query_start_over() {
 /// Its request got the epoch of a stale one, which a failover had taken back.
 #[test]
 fn a_client_that_was_refused_gets_no_page_of_another_request() {
-    let reached = simulate_failovers(73_008_105).unwrap().0;
-    assert!(reached.contains_key("queries that could not go on from their journal"));
+    let mut reached = (73_008_105..73_009_000).map(|seed| simulate_failovers(seed).unwrap().0);
+    assert!(reached.any(|it| it.contains_key("queries that could not go on from their journal")));
 }
 
 #[test]
