@@ -11,7 +11,8 @@ on 16 workers.
     stand_ins  Tables of 2.1 GB for each slot. The coordinator, its catalog, the load's cutting into
                files, the clients and all messages are real. The workers pretend. They run a scan's
                filters on a thin table, and work out the rest from its distinct counts and hot keys.
-               No rows move, no row is out of order, no table is analyzed, and no answer is checked.
+               No rows move, no row is out of order, no small table is analyzed, and no answer is
+               checked.
     crowd      On the stand-ins: the peak hour's mix and lookups as fast as they go, and then 200
                long queries at once.
     real       Real worker processes on thin, stored tables, with every answer checked against

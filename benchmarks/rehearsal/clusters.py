@@ -24,6 +24,8 @@ from harness.statistics import Size, Sizes
 STAND_INS = paths.PROGRAM.parent / "examples" / "stand_ins"
 _COORDINATOR_CORES = 8
 _SECONDS_TO_START = 300
+#: `ANALYZE` would read a smaller table, and the stand-ins have no rows to give it.
+_FEWEST_ROWS_SUMMARIZED = 1_000_000
 _TYPES = {"DOUBLE": "DOUBLE PRECISION", "BLOB": "BYTEA", "FLOAT": "REAL"}
 
 
@@ -129,8 +131,13 @@ def of_stand_ins(suite: str, shape: Shape, bytes_a_slot: float, sql: str = "") -
     described = {name: it for name, it in described.items() if name in sql.lower() or not sql}
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="pivotwell-")))
-        (folder / "tables.json").write_text(json.dumps(described))
         coordinator = stack.enter_context(_coordinator(folder))
+        with contextlib.closing(Client(RemoteCluster(coordinator.doors["sql"]))) as client:
+            for name, table in described.items() if suite == "freight" else ():
+                # The generator's own count decides what is loaded.
+                plan = str(client.records(f"EXPLAIN {_source(suite, name, table)}"))
+                table["rows"] = int(re.findall(r"estimated rows=(\d+)", plan)[-1])
+        (folder / "tables.json").write_text(json.dumps(described))
         command = [str(STAND_INS), f"--coordinator={coordinator.address}", f"--dir={folder}/disks"]
         command += [f"--tables={folder}/tables.json"]
         command += [f"--workers={shape.workers}", f"--slots={shape.slots}"]
@@ -162,6 +169,8 @@ def of_stand_ins(suite: str, shape: Shape, bytes_a_slot: float, sql: str = "") -
             set_pace(0)
             for name, table in described.items():
                 client.execute(f"CREATE TABLE {name} AS {_source(suite, name, table)}")
+                if table["rows"] >= _FEWEST_ROWS_SUMMARIZED:
+                    client.execute(f"ANALYZE {name}")
         yield stage
 
 

@@ -76,8 +76,8 @@ impl Fleet {
                 for (disk, id, size) in files.iter().flat_map(load::copies) {
                     self.disks[disk.0 as usize - 1].lock().add(id, size);
                 }
-                // No file comes with a summary of its rows.
-                let encoded = files.iter().map(|file| postcard::to_stdvec(&(file, None::<()>)));
+                let mut summary = load::summary(task, schema, table)?;
+                let encoded = files.iter().map(|file| postcard::to_stdvec(&(file, summary.take())));
                 let encoded = encoded.collect::<Result<Vec<_>, _>>();
                 (vec![Arc::new(BinaryArray::from_iter_values(encoded?)) as ArrayRef], files.len())
             }

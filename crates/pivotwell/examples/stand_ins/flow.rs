@@ -186,16 +186,20 @@ fn sketch(column: ColumnId, rows: f64, distinct: f64) -> Distinct {
     if rows == 0.0 {
         return Distinct::default();
     }
-    let (mut of_column, mut own) =
-        (rand::rngs::Xoshiro256PlusPlus::seed_from_u64(column.0.into()), rand::rng());
+    Distinct::from(registers(SKETCH_REGISTERS, column.0.into(), rows, distinct))
+}
+
+/// So many of a sketch, for the column with this `seed`.
+pub fn registers(count: usize, seed: u64, rows: f64, distinct: f64) -> Vec<u8> {
+    let (mut of_column, mut own) = (rand::rngs::Xoshiro256PlusPlus::seed_from_u64(seed), rand::rng());
     // A register has the greatest rank among its share of the values.
     let rank = |values: f64, draw: f32| {
-        let odds = values as f32 / SKETCH_REGISTERS as f32 / -draw.ln();
+        let odds = values as f32 / count as f32 / -draw.ln();
         if odds > 1.0 { (odds as u64).ilog2() as u8 + 1 } else { 0 }
     };
     let register = |_| match rank(distinct, of_column.random()) {
         all if all == 0 || rows >= distinct => all,
         all => all.min(rank(rows, own.random())),
     };
-    Distinct::from(Vec::from_iter((0..SKETCH_REGISTERS).map(register)))
+    (0..count).map(register).collect()
 }

@@ -7,8 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use datafusion::arrow::datatypes::Schema;
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch};
+use datafusion::arrow::compute::{cast, max};
+use datafusion::arrow::datatypes::{DataType, Int64Type, Schema};
 use datafusion::parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use pivotwell_formats::write::summary::{PackedSummary, SAMPLE_ROWS, Summary};
 use pivotwell_protocol::{
     Bytes, DiskId, FieldId, File, FileId, Piece, Rows, Stored, Stripe, TableTarget, Task, around,
 };
@@ -17,9 +20,11 @@ use pivotwell_snapshot::{
     ColumnBounds, FileShape, PackedBounds, RowGroup, SECTIONS_OF_A_STORED_FILE, WrittenFile,
 };
 
-use crate::tables::{FullTable, numbers};
+use crate::flow::registers;
+use crate::tables::{FullColumn, FullTable, numbers};
 
 const ROWS_A_GROUP: u64 = 1 << 18;
+const FINE_REGISTERS: usize = 4096;
 const LARGEST_FILE_BYTES: f64 = (512 << 20) as f64;
 
 pub fn written_files(
@@ -54,6 +59,43 @@ pub fn written_files(
     });
     let most_rows = (LARGEST_FILE_BYTES / table.bytes_a_row) as u64;
     Ok(pieces.flat_map(|rows| in_parts(&rows, most_rows)).map(file_of).collect())
+}
+
+/// The task that writes a table's first row reports the summary of all, from which `ANALYZE` makes its
+/// statistics.
+pub fn summary(task: &Task, schema: &Schema, table: &FullTable) -> Result<Option<PackedSummary>> {
+    let is_first = |piece: &Piece| matches!(piece, Piece::Rows(it) if it.positions().start == 0);
+    let Some(thin) = table.sample.as_ref().filter(|_| task.slice.pieces.iter().any(is_first)) else {
+        return Ok(None);
+    };
+    let fields = schema.fields().iter().map(|it| it.as_ref().clone().with_nullable(true));
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let columns = thin.columns().iter().zip(&table.columns).zip(schema.fields());
+    let columns = columns.map(|((thin, full), it)| Ok(cast(&stretched(thin, full)?, it.data_type())?));
+    let mut summary = Summary::new(&schema, SAMPLE_ROWS)?;
+    summary.observe(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)?;
+    let times = table.rows as f64 / summary.rows.0.max(1) as f64;
+    summary.rows = Rows(table.rows);
+    for ((seed, column), full) in (0..).zip(&mut summary.columns).zip(&table.columns) {
+        column.values = table.rows.min((column.values as f64 * times).round() as u64);
+        column.long_bytes = (column.long_bytes as f64 * times) as u64;
+        if full.distinct > 1.1 * column.distinct.estimate() {
+            column.distinct = registers(FINE_REGISTERS, seed, full.distinct, full.distinct).into();
+        }
+    }
+    Ok(Some(summary.pack()?))
+}
+
+/// Spreads thin integers over the `full` range.
+fn stretched(thin: &ArrayRef, full: &FullColumn) -> Result<ArrayRef> {
+    let Some((least, most)) = full.range.filter(|_| thin.data_type().is_integer()) else {
+        return Ok(thin.clone());
+    };
+    let thin = cast(thin, &DataType::Int64)?;
+    let thin = thin.as_primitive::<Int64Type>();
+    let above = |value: i64| value as f64 - least as f64;
+    let times = above(most) / above(max(thin).unwrap_or(most)).max(1.0);
+    Ok(Arc::new(thin.unary::<_, Int64Type>(|it| least.saturating_add((above(it) * times) as i64))))
 }
 
 /// The copies of a file, as its holders list them.

@@ -36,7 +36,7 @@ pub struct FullColumn {
     /// In memory.
     pub width: f64,
     /// Of integers, dates and times.
-    range: Option<(i64, i64)>,
+    pub range: Option<(i64, i64)>,
     /// Set if its values rise with the rows.
     order: Option<Order>,
     pub hot: Vec<HotValue>,
