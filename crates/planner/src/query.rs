@@ -8,7 +8,7 @@
 use pivotwell_protocol::{
     Aggregate, ColumnId, ExprId, Rows, SortKey, Span, TableId, UnnestList, Value, Window, ZoneKey,
 };
-pub use pivotwell_snapshot::{ListedFile, Positions, TableSnapshot};
+pub use pivotwell_snapshot::{FilePiece, ListedFile, Positions, TableSnapshot};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

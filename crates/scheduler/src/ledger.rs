@@ -87,6 +87,8 @@ pub struct StageEntry {
     pub refused: BTreeSet<JoinId>,
     /// If the stage makes replicas: the position of the output that each slice copies.
     pub copying: Option<Vec<usize>>,
+    /// Of a relay: slices have been retired since it was last resumed.
+    has_retired: bool,
 }
 
 #[derive(Debug, Default)]
@@ -136,6 +138,8 @@ pub struct ExchangeEntry {
     /// The lost positions whose slices may not have been reopened. Placement looks only at these, so
     /// that recovery takes time linear in the loss.
     unattended: BTreeSet<usize>,
+    /// Those that no open slice of their one reader needs. They are unattended again when one reopens.
+    unwanted: BTreeSet<usize>,
     /// The attempts whose outputs could not be read while their holders were heard.
     unreadable: BTreeSet<AttemptId>,
     /// Some of its outputs could come out differently if they were computed again.
@@ -220,6 +224,7 @@ impl StageEntry {
             not_before: Duration::ZERO,
             refused: BTreeSet::new(),
             copying: None,
+            has_retired: false,
             stage,
         };
         entry.locality.extend(&entry.stage, &entry.slices, 0..entry.slices.len());
@@ -287,6 +292,9 @@ impl Ledger {
     }
 
     pub fn add_entry(&mut self, mut entry: StageEntry) {
+        for &read in &entry.reads {
+            self.exchanges.entry(read).and_modify(|it| it.want(0..usize::MAX));
+        }
         self.reserve_places(&mut entry);
         self.wanting.insert(entry.stage.id);
         self.stages.entry(entry.stage.id).or_insert(entry);
@@ -405,6 +413,11 @@ impl Ledger {
         self.changes_until_check = self.changes_until_check.saturating_sub(1);
         if matches!(state, SliceState::Committed { .. } | SliceState::Retired) {
             self.second_sources.remove(&(stage, slice));
+        }
+        entry.has_retired |= state == SliceState::Retired;
+        for read in entry.relayed_inputs(slice).iter().filter(|_| state == SliceState::Waiting) {
+            let positions = read.outputs.start as usize..read.outputs.end as usize;
+            self.exchanges.entry(read.exchange).and_modify(|it| it.want(positions));
         }
         entry.locality.set_state(slice, &state);
         if let Some(homes) = &mut entry.homes {
@@ -539,6 +552,7 @@ impl Ledger {
                 exchange.written.extend(entry.stage.is_relay.then_some(position));
                 exchange.lost.remove(&position);
                 exchange.unattended.remove(&position);
+                exchange.unwanted.remove(&position);
                 if is_second_source {
                     let moved = exchange.outputs[position].moved(output.exchange, before.attempt);
                     self.moves.push(moved);

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use pivotwell_planner::query::FilePiece;
 use pivotwell_planner::{PlannedSlice, Stage, StageScan};
 use pivotwell_protocol::{Bytes, DiskId, WorkerId};
 
@@ -294,19 +295,23 @@ fn disks_of(
     scan: &StageScan,
     PlannedSlice { positions, .. }: &PlannedSlice,
 ) -> (Vec<DiskId>, Vec<DiskId>) {
-    let has_many = positions.ranges().len() > FILES_ASKED as usize
-        || scan.table.files().pieces(positions.ranges()).nth(FILES_ASKED as usize).is_some();
-    let spaced = (0..FILES_ASKED)
-        .filter_map(|at| positions.nth((2 * at + 1) * (positions.len() / (2 * FILES_ASKED))));
-    let asked: Vec<_> = match has_many {
-        true => spaced.map(|position| position..position + 1).collect(),
-        false => positions.ranges().collect(),
-    };
+    let files = scan.table.files();
+    let mut pieces =
+        Vec::from_iter(files.pieces(positions.ranges()).take(FILES_ASKED as usize + 1));
+    if pieces.len() > FILES_ASKED as usize {
+        let spaced = (0..FILES_ASKED)
+            .filter_map(|at| positions.nth((2 * at + 1) * (positions.len() / (2 * FILES_ASKED))));
+        pieces = files.pieces(spaced.map(|position| position..position + 1)).collect();
+    }
     let (mut all_rows, mut held) = (0, BTreeMap::<DiskId, (u64, usize)>::new());
-    for piece in scan.files(asked.into_iter()) {
-        let rows = piece.rows.end - piece.rows.start;
+    // Finding a file's holders is most of the cost, and files of one home have the same.
+    let home = |piece: &FilePiece<'_>| Some(piece.entry.record.home).filter(|it| it.0 != 0);
+    for alike in pieces.chunk_by(|a, b| home(a).is_some() && home(a) == home(b)) {
+        let rows: u64 = alike.iter().map(|it| it.positions.end - it.positions.start).sum();
         all_rows += rows;
-        for (choice, holder) in piece.file.stored.iter().flat_map(|it| &it.holders).enumerate() {
+        for (choice, holder) in
+            scan.table.file_of(alike[0].entry).stored.iter().flat_map(|it| &it.holders).enumerate()
+        {
             held.entry(holder.disk).or_insert((0, choice)).0 += rows;
         }
     }

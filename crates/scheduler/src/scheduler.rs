@@ -592,7 +592,8 @@ impl Scheduler {
             self.with_query(own.1, actions, |execution, cx| {
                 while effort < EFFORT_A_STEP && execution.wants_slots() {
                     let placing = execution.place_one(cx);
-                    offers = offers.saturating_sub(placing.offers());
+                    let is_any_idle = cx.workers.by_load().next().is_some_and(|it| it.1.is_idle());
+                    offers = offers.saturating_sub(placing.offers(is_any_idle));
                     let Some(spent) = placing.effort() else { break };
                     effort += spent;
                 }

@@ -1,6 +1,6 @@
 //! The workers: who is there, who has room, and who has fallen silent.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,8 +50,6 @@ pub const FILLING_UP: f64 = 0.5;
 const FULLER_BY: f64 = 0.1;
 /// News of links comes in bursts, and a part of a burst may point at the wrong workers.
 const TIME_BETWEEN_REVIEWS: Duration = Duration::from_millis(150);
-/// More than one step's reports can free.
-const FREED_REMEMBERED: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Worker {
@@ -95,6 +93,8 @@ pub struct Worker {
     pub slowness: Slowness,
     /// The number of the last task that it was sent, among those of all workers.
     last_task: u64,
+    /// Its latest key in [`Workers::freed`].
+    freed: Option<u64>,
     pub(crate) heard_at: Duration,
     stalls: StallStreak,
     /// After a silence it has as long again to serve the readers that have queued up.
@@ -129,8 +129,9 @@ pub struct Workers {
     by_disk: BTreeMap<DiskId, WorkerId>,
     serving: ServingDisks,
     ring: Ring,
-    /// The workers that have last gained room, the latest first, and how often any ever has.
-    freed: VecDeque<WorkerId>,
+    /// The workers that have gained room, by how often any had then. One stays until it is given a task
+    /// and has no idle slot, so that the queries which come later need not each find it full again.
+    freed: BTreeMap<u64, WorkerId>,
     times_freed: u64,
     /// Those that have asked to leave, even before their `Hello` was taken up.
     leaving: BTreeSet<WorkerId>,
@@ -349,10 +350,9 @@ impl Workers {
         self.times_freed
     }
 
-    /// The latest of the workers that have gained room since [`Self::times_freed`] was `times`.
+    /// The workers that have gained room since [`Self::times_freed`] was `times`, and still have it.
     pub fn freed_since(&self, times: u64) -> impl Iterator<Item = (WorkerId, &Worker)> {
-        let freed = self.freed.iter().take((self.times_freed - times) as usize);
-        freed.filter_map(|&id| Some((id, self.all.get(&id)?)))
+        self.freed.range(times..).filter_map(|(_, &id)| Some((id, self.all.get(&id)?)))
     }
 
     pub fn count(&self) -> usize {
@@ -412,6 +412,7 @@ impl Workers {
                 running_for_others: 0,
                 slowness: Slowness::default(),
                 last_task: 0,
+                freed: None,
                 heard_at: now,
                 stalls: StallStreak::default(),
                 catches_up_until: now,
@@ -493,11 +494,14 @@ impl Workers {
         if let Some((load, slots)) = after.filter(|_| before != after) {
             self.by_load.insert((load, id));
             self.slots += slots;
-            if before.is_none_or(|(earlier, _)| load.0 < earlier.0) {
-                self.freed.truncate(FREED_REMEMBERED - 1);
-                self.freed.push_front(id);
-                self.times_freed += 1;
-            }
+        }
+        let [before, after] = [before, after].map(|it| it.map_or(u64::MAX, |(load, _)| load.0));
+        if after < before || after > before && !(worker.is_idle() && worker.takes_work()) {
+            worker.freed.take().and_then(|key| self.freed.remove(&key));
+        }
+        if after < before {
+            self.freed.insert(*worker.freed.insert(self.times_freed), id);
+            self.times_freed += 1;
         }
         Some(changed)
     }

@@ -191,7 +191,8 @@ fn sketch(column: ColumnId, rows: f64, distinct: f64) -> Distinct {
 
 /// So many of a sketch, for the column with this `seed`.
 pub fn registers(count: usize, seed: u64, rows: f64, distinct: f64) -> Vec<u8> {
-    let (mut of_column, mut own) = (rand::rngs::Xoshiro256PlusPlus::seed_from_u64(seed), rand::rng());
+    let (mut of_column, mut own) =
+        (rand::rngs::Xoshiro256PlusPlus::seed_from_u64(seed), rand::rng());
     // A register has the greatest rank among its share of the values.
     let rank = |values: f64, draw: f32| {
         let odds = values as f32 / count as f32 / -draw.ln();

@@ -65,13 +65,15 @@ pub fn written_files(
 /// statistics.
 pub fn summary(task: &Task, schema: &Schema, table: &FullTable) -> Result<Option<PackedSummary>> {
     let is_first = |piece: &Piece| matches!(piece, Piece::Rows(it) if it.positions().start == 0);
-    let Some(thin) = table.sample.as_ref().filter(|_| task.slice.pieces.iter().any(is_first)) else {
+    let Some(thin) = table.sample.as_ref().filter(|_| task.slice.pieces.iter().any(is_first))
+    else {
         return Ok(None);
     };
     let fields = schema.fields().iter().map(|it| it.as_ref().clone().with_nullable(true));
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     let columns = thin.columns().iter().zip(&table.columns).zip(schema.fields());
-    let columns = columns.map(|((thin, full), it)| Ok(cast(&stretched(thin, full)?, it.data_type())?));
+    let columns =
+        columns.map(|((thin, full), it)| Ok(cast(&stretched(thin, full)?, it.data_type())?));
     let mut summary = Summary::new(&schema, SAMPLE_ROWS)?;
     summary.observe(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)?;
     let times = table.rows as f64 / summary.rows.0.max(1) as f64;

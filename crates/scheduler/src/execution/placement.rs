@@ -50,11 +50,11 @@ impl Placing {
     pub const OFFER: usize = 16;
 
     /// How far it shows that later queries have no use for the room either, where [`Self::OFFER`] is
-    /// one query's word for that. Other queries have other holders.
-    pub fn offers(self) -> usize {
+    /// one query's word for that. Other queries have other holders, and are worth asking while a slot is idle.
+    pub fn offers(self, is_any_idle: bool) -> usize {
         match self {
-            Self::NoRoom => Self::OFFER,
-            Self::NoHolder => 1,
+            Self::NoHolder if is_any_idle => 1,
+            Self::NoRoom | Self::NoHolder => Self::OFFER,
             _ => 0,
         }
     }

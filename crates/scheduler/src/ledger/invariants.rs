@@ -6,12 +6,13 @@
 //! 4. An output is that of its slice's committed attempt, or a replica of it. While the slice is being
 //!    recomputed, the output is marked as lost, unless that is for a second source.
 //! 5. A relay's count of unwritten outputs is right, since its readers start when that is zero.
-//! 6. A lost output whose slice is committed is listed as unattended, or nobody would recompute it.
+//! 6. A lost output whose slice is committed is listed as unattended or unwanted, or nobody would
+//!    recompute it. No waiting slice reads an unwanted one.
 //!
 //! A check visits every slice and output. So a query makes one only after as many changes as it has
 //! slices, which adds a constant cost to each change, and once more before it reports success.
 
-use pivotwell_protocol::{Error, ExchangeId, Result};
+use pivotwell_protocol::{Blocks, Error, ExchangeId, Result};
 
 use super::{ExchangeEntry, Ledger, SliceState, StageEntry};
 
@@ -58,6 +59,12 @@ impl Ledger {
             entry.stage.uncut() == 0 || is_wanting,
             "has uncut slices that nobody will ask for",
         )?;
+        let mut awaited = entry.waiting.iter().flat_map(|&slice| entry.relayed_inputs(slice));
+        let is_unwanted = |read: &Blocks| {
+            let positions = read.outputs.start as usize..read.outputs.end as usize;
+            self.exchanges[&read.exchange].unwanted.range(positions).next().is_some()
+        };
+        require(!awaited.any(is_unwanted), "waits for an output that nobody will make again")?;
         for (slice, slice_entry) in entry.slices.iter().enumerate() {
             let SliceState::Running { attempts } = &slice_entry.state else { continue };
             let is_own =
@@ -81,7 +88,9 @@ impl Ledger {
             let is_lost = entry.lost.contains(&position);
             let is_committed = matches!(writer.state, SliceState::Committed { .. });
             require(
-                !(is_lost && is_committed) || entry.unattended.contains(&position),
+                !(is_lost && is_committed)
+                    || entry.unattended.contains(&position)
+                    || entry.unwanted.contains(&position),
                 "has a lost output that is overlooked",
             )?;
             match writer.state {

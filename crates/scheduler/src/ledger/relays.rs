@@ -4,13 +4,15 @@
 //! lost one is made again only if such a slice has yet to commit.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use pivotwell_planner::{Bypass, Stage, Tie};
 use pivotwell_protocol::{Blocks, ExchangeId, Fragment, Piece, StageId, Step, WorkerId};
 
 use super::{
-    Dismissed, HomeIndex, Ledger, OutputEntry, Outputs, SliceEntry, SliceState, StageEntry,
+    Dismissed, ExchangeEntry, HomeIndex, Ledger, OutputEntry, Outputs, SliceEntry, SliceState,
+    StageEntry,
 };
 
 /// All exchanges that `stage` reads.
@@ -57,6 +59,18 @@ impl StageEntry {
     }
 }
 
+impl ExchangeEntry {
+    /// Some open slice reads these `positions`.
+    pub(super) fn want(&mut self, positions: Range<usize>) {
+        self.unattended.extend(self.unwanted.extract_if(positions, |_| true));
+    }
+
+    fn do_without(&mut self, position: usize) {
+        self.unattended.remove(&position);
+        self.unwanted.insert(position);
+    }
+}
+
 impl Ledger {
     /// A relay's readers were cut before it ran, so its slices have their places from the start, and
     /// commit as a recomputation does.
@@ -77,8 +91,8 @@ impl Ledger {
     pub fn resume_relay(&mut self, exchange: ExchangeId) {
         let Some(relay) = self.relay_of(exchange) else { return };
         // They are retired together. A relay that is under way is looked at once it has none waiting.
-        let is_retired = |it: &SliceEntry| it.state == SliceState::Retired;
-        if !self.wanting.contains(&relay) && self.stages[&relay].slices.iter().any(is_retired) {
+        let has_retired = self.stages.get_mut(&relay).map(|it| &mut it.has_retired);
+        if !self.wanting.contains(&relay) && has_retired.is_some_and(std::mem::take) {
             for slice in self.uncommitted(relay) {
                 self.set(relay, slice, SliceState::Waiting);
             }
@@ -150,8 +164,17 @@ impl Ledger {
             .flat_map(|it| gone.range(it.outputs.start as usize..it.outputs.end as usize))
             .collect();
         // A relay's output has the position of its slice.
-        lost.retain(|output| missed.contains(&output.slice));
+        let unwanted = Vec::from_iter(lost.extract_if(.., |it| !missed.contains(&it.slice)));
+        if self.has_one_reader(exchange) {
+            let entry = self.exchanges.entry(exchange).or_default();
+            unwanted.iter().for_each(|output| entry.do_without(output.slice));
+        }
         lost
+    }
+
+    fn has_one_reader(&self, exchange: ExchangeId) -> bool {
+        let planned = self.stages.values().filter(|it| it.copying.is_none());
+        planned.filter(|it| it.reads.contains(&exchange)).nth(1).is_none()
     }
 
     /// Gives up the fetched parcels of which `slice` was the last reader to commit. A fetch is lost with
@@ -177,10 +200,16 @@ impl Ledger {
                 spent.extend(positions.map(|position| (blocks.exchange, position)));
             }
         }
-        spent
-            .into_iter()
-            .flat_map(|(id, at)| self.exchanges.entry(id).or_default().drop_output(at))
-            .collect()
+        let mut dismissed = Dismissed::new();
+        for (id, position) in spent {
+            let has_one_reader = self.has_one_reader(id);
+            let exchange = self.exchanges.entry(id).or_default();
+            dismissed.extend(exchange.drop_output(position));
+            if has_one_reader {
+                exchange.do_without(position);
+            }
+        }
+        dismissed
     }
 
     /// The slices that must run again for `slice` to have a second source away from `holder`, the first

@@ -4,7 +4,6 @@
 //! has gained room or a slice, when the output that it lacked has been written, or at the next sweep.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::replace;
 use std::time::Duration;
 
 use pivotwell_protocol::{ExchangeId, WorkerId};
@@ -27,7 +26,7 @@ pub struct Agenda {
     next: WorkerId,
     awaiting: BTreeMap<Place, BTreeSet<WorkerId>>,
     /// How often workers had gained room, and each relay had committed, by the last search.
-    times_freed: u64,
+    times_freed: Option<u64>,
     commits: BTreeMap<ExchangeId, usize>,
     sweep_at: Duration,
 }
@@ -43,8 +42,9 @@ impl Agenda {
         workers: &Workers,
         relays: impl Iterator<Item = (ExchangeId, &'a [usize])>,
     ) {
-        let times_freed = replace(&mut self.times_freed, workers.times_freed());
-        self.extend(workers.freed_since(times_freed).map(|(id, _)| id));
+        if let Some(times) = self.times_freed.replace(workers.times_freed()) {
+            self.extend(workers.freed_since(times).map(|(id, _)| id));
+        }
         for (exchange, written) in relays {
             let known = self.commits.insert(exchange, written.len()).unwrap_or(written.len());
             for &position in written.get(known..).unwrap_or_default() {
