@@ -46,7 +46,8 @@ def peak_hour(stage: Stage, seconds: float) -> Iterator[str]:
         traffic.connect_all({it.user for it in queries})
         with watching(stage) as watched:
             outcomes = traffic.for_a_time(itertools.cycle(queries), _CLIENTS, seconds)
-    rate = sum(it.ended <= seconds for it in outcomes) / seconds
+    # Short queries end first, so only the time of all that were sent is fair to the mix.
+    rate = len(outcomes) / max(it.ended for it in outcomes)
     print(f"the peak hour on {stage.shape}: {rate:.1f} queries a second; {watched}")
     for name in sorted({it.query.template for it in outcomes}):
         times = [it.seconds for it in outcomes if it.query.template == name]

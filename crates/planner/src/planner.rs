@@ -89,6 +89,8 @@ pub struct Planner {
     pub(crate) review: Option<Review>,
     pub(crate) is_paused: bool,
     pauses_early: bool,
+    /// It has paused before it looked at the files and launched the samples.
+    is_starting: bool,
     steps_taken: i64,
     /// The largest divergence that the plan has not been reconsidered for.
     pub(crate) surprise: Option<Surprise>,
@@ -149,6 +151,7 @@ impl Planner {
             review: None,
             is_paused: false,
             pauses_early: false,
+            is_starting: false,
             steps_taken: 0,
             surprise: None,
             greatest_surprise: None,
@@ -327,22 +330,18 @@ impl Planner {
         if self.stages.is_empty() && self.launch_lookup(BTreeMap::new()) {
             return self.answer();
         }
-        if self.settings.adaptive {
-            if self.settings.file_statistics {
-                self.observe_listing();
-            }
-            // A sample would meet the rows that the reader chose, before the audit has passed.
-            if self.settings.sampling && self.audit.is_none() {
-                self.launch_samples();
-            }
-        }
+        self.is_starting = true;
         self.advance()
     }
 
     /// The scheduler is running out of a long scan's slices. The answer is one [`Command::Extend`],
-    /// which has no slices if bounds have ruled out all the files that one event may test.
-    pub fn cut_more(&mut self, id: StageId) -> Vec<Command> {
-        self.extend(id, |cutter| cutter.cut(usize::MAX));
+    /// which has no slices if bounds have ruled out all the files that one event may test. They are
+    /// to be up to `stretch` times as long as usual.
+    pub fn cut_more(&mut self, id: StageId, stretch: f32) -> Vec<Command> {
+        self.extend(id, |cutter| {
+            cutter.sizing.stretch = stretch.into();
+            cutter.cut(usize::MAX)
+        });
         take(&mut self.commands)
     }
 
@@ -581,6 +580,15 @@ impl Planner {
     }
 
     fn advance_now(&mut self) -> Vec<Command> {
+        if take(&mut self.is_starting) && self.settings.adaptive {
+            if self.settings.file_statistics {
+                self.observe_listing();
+            }
+            // A sample would meet the rows that the reader chose, before the audit has passed.
+            if self.settings.sampling && self.audit.is_none() {
+                self.launch_samples();
+            }
+        }
         self.is_paused = false;
         if self.is_opening() {
             return self.answer();

@@ -305,7 +305,9 @@ impl QueryExecution {
             Entry::Divided { stage, slice, ways } => {
                 self.consult(cx, |planner| planner.divide(stage, slice, ways));
             }
-            Entry::Cut(stage) => self.consult(cx, |planner| planner.cut_more(stage)),
+            Entry::Cut(stage, stretch) => {
+                self.consult(cx, |planner| planner.cut_more(stage, stretch))
+            }
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
             }

@@ -34,8 +34,8 @@ pub enum Entry<'a> {
         slice: usize,
         counts: Cow<'a, Counts>,
     },
-    /// The planner was asked for more slices of a long scan.
-    Cut(StageId),
+    /// The planner was asked for more slices of a long scan, with this [stretch](crate::stretch).
+    Cut(StageId, f32),
     Refused {
         join: JoinId,
         needed: Bytes,

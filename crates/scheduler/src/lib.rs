@@ -32,6 +32,7 @@ mod slow_holders;
 mod stall_streak;
 mod stalls;
 mod stragglers;
+mod stretch;
 mod timeouts;
 mod trace;
 mod workers;

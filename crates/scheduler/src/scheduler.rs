@@ -476,6 +476,7 @@ impl Scheduler {
         self.restart_degraded(actions);
         self.dismiss_drained(actions);
         self.workers.end_rests(self.now);
+        self.workers.review_stretch(self.running.len(), self.now);
         self.review_links(actions);
         for (worker, pace) in self.workers.out_of_pace() {
             actions.push(Action::Send { worker, order: Order::Pace(pace) });

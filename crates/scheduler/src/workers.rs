@@ -21,6 +21,7 @@ use crate::shares::{Length, Shares};
 use crate::slow_holders::{Rests, SPARED_DIVISOR};
 use crate::stall_streak::StallStreak;
 use crate::stragglers::Slowness;
+use crate::stretch::Stretch;
 use crate::timeouts::{self, SilenceTimeout};
 
 /// After this long a worker's stream is ended, and what it holds is given up for good.
@@ -144,6 +145,7 @@ pub struct Workers {
     tasks_sent: u64,
     pub cost_calibration: CostCalibration,
     pub serve_credits: ServeCredits,
+    pub stretch: Stretch,
     silence_timeout: SilenceTimeout,
     by_address: BTreeMap<String, WorkerId>,
     links: Links,
@@ -687,6 +689,11 @@ impl Workers {
         let order = Order::Await(late.map(|it| it.hello.address.clone()).collect());
         let may_read = |it: &Worker| it.liveness == Liveness::Active && !it.running.is_empty();
         self.iter().filter(|(_, it)| may_read(it)).map(|(id, _)| (id, order.clone())).collect()
+    }
+
+    /// To be called at each tick, with the number of `queries` that run or wait.
+    pub fn review_stretch(&mut self, queries: usize, now: Duration) {
+        self.stretch.review(self.tasks_sent, queries, now);
     }
 
     pub fn end_rests(&mut self, now: Duration) {

@@ -28,7 +28,7 @@ const ROW_GROUPS_WORTH_A_SLICE: usize = 48;
 /// A scan within these is cut at once. It takes about a millisecond.
 const SMALL_SCAN: CutLimits = CutLimits { files: 1024, slices: 512 };
 /// Of a longer scan, each event cuts so much.
-const AT_A_TIME: CutLimits = CutLimits { files: 2048, slices: 64 };
+const AT_A_TIME: CutLimits = CutLimits { files: 1024, slices: 64 };
 
 impl Slicer<'_> {
     /// The first slices of `scan`, and what cuts the others if there are any.
@@ -60,7 +60,8 @@ impl Slicer<'_> {
                 // The estimate of the work may be far too low, so each worker still gets a slice.
                 let most = (work / shortest).max(f64::from(self.costs.capacity.workers));
                 let count = if shortest > 0.0 { count.min(most as usize).max(1) } else { count };
-                (count, Sizing::adaptive(rows(count), self.costs.slots()).no_shorter_than(shortest))
+                let sizing = Sizing::adaptive(rows(count), self.costs.slots());
+                (count, sizing.no_shorter_than(shortest).of(candidates.len() as f64, work))
             }
         };
         let is_long =

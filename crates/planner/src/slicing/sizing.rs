@@ -2,7 +2,8 @@
 //!
 //! Short slices make pivots, retries and a stage's end quick. Long ones spare the coordinator, and
 //! leave fewer outputs for the next stage to gather. So slices grow as their stage runs on, start
-//! larger in a large cluster, and shrink as the rows run out. Among many queries they stay longer.
+//! larger in a large cluster, and shrink as the rows run out. Among many queries they stay longer,
+//! and the scheduler has them *stretched* further while it starts more attempts than it can with ease.
 
 use std::time::Duration;
 
@@ -33,6 +34,9 @@ pub struct Sizing {
     slots: Option<f64>,
     /// The seconds below which no slice shrinks.
     shortest: f64,
+    /// The factor that the scheduler last asked for, and the most rows that it may make a slice.
+    pub stretch: f64,
+    longest_rows: f64,
     /// Of the committed slices.
     rows_read: f64,
     busy: Duration,
@@ -55,6 +59,8 @@ impl Sizing {
             planned_rows,
             slots: None,
             shortest: SHORTEST_SLICE,
+            stretch: 1.0,
+            longest_rows: planned_rows,
             rows_read: 0.0,
             busy: Duration::ZERO,
         }
@@ -69,6 +75,13 @@ impl Sizing {
         Self { shortest: self.shortest.max(seconds), ..self }
     }
 
+    /// However far they are stretched, each slot has a slice of these `rows`, which should take `seconds`.
+    #[must_use]
+    pub fn of(self, rows: f64, seconds: f64) -> Self {
+        let fewest = self.slots.unwrap_or(rows).max(seconds / LONGEST_SLICE);
+        Self { longest_rows: rows / fewest, ..self }
+    }
+
     pub fn observe(&mut self, rows_read: u64, busy: Duration) {
         self.rows_read += rows_read as f64;
         self.busy = self.busy.saturating_add(busy);
@@ -76,6 +89,13 @@ impl Sizing {
 
     /// The rows of each next slice, if `rows_left` have yet to be cut.
     pub fn rows(&self, rows_left: f64) -> f64 {
+        let rows = self.unstretched_rows(rows_left);
+        let busy = Some(self.busy.as_secs_f64()).filter(|&it| it > 0.0);
+        let in_time = busy.map_or(f64::MAX, |busy| LONGEST_SLICE * self.rows_read / busy);
+        (rows * self.stretch).min(self.longest_rows).min(in_time).max(rows)
+    }
+
+    fn unstretched_rows(&self, rows_left: f64) -> f64 {
         let busy = self.busy.as_secs_f64();
         let Some(slots) = self.slots.filter(|_| busy > 0.0 && self.rows_read >= self.planned_rows)
         else {

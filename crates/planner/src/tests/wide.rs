@@ -34,7 +34,7 @@ struct Traffic {
 pub(super) fn cut_whole(planner: &mut Planner, mut stage: Stage) -> Stage {
     let mut left = stage.uncut();
     while left > 0
-        && let Some(Command::Extend { slices, uncut, .. }) = planner.cut_more(stage.id).pop()
+        && let Some(Command::Extend { slices, uncut, .. }) = planner.cut_more(stage.id, 1.0).pop()
     {
         stage.slices.extend(slices);
         left = uncut;

@@ -63,7 +63,7 @@ impl Placing {
     pub fn effort(self) -> Option<usize> {
         match self {
             Self::Done => Some(1),
-            Self::Cut => Some(32),
+            Self::Cut => Some(48),
             Self::Divided => Some(2),
             Self::Balanced(holders) => Some(holders / 16),
             Self::NoRoom | Self::NoHolder | Self::NotReady => None,
@@ -182,7 +182,7 @@ impl QueryExecution {
                 }
                 Some(Choice::CutMore) if self.is_planner_away() => {}
                 Some(Choice::CutMore) => {
-                    self.enter(cx, &Entry::Cut(stage));
+                    self.enter(cx, &Entry::Cut(stage, cx.workers.stretch.factor()));
                     return Placing::Cut;
                 }
                 None => {}

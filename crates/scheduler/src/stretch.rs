@@ -1,0 +1,59 @@
+//! Keeps a crowd of queries from filling the scheduling thread with attempts.
+//!
+//! Short slices let a stage end evenly, so a few queries may start as many as they like. Among many, the
+//! others use the slots that a stage leaves free. There, slices are cut longer for as long as attempts
+//! begin faster than the thread handles with ease. See journal/a-scheduling-thread-with-room.md.
+
+use std::time::Duration;
+
+const MANY_QUERIES: usize = 8;
+/// So many attempts a second keep the thread about a third full.
+const EASY_RATE: f64 = 4_000.0;
+const MOST: f64 = 16.0;
+/// In this many seconds the factor changes by as much as the rate is off, which counts up to these bounds.
+/// Slices are cut a few waves ahead, so a quicker answer would overshoot.
+const TIME_TO_ANSWER: f64 = 1.0;
+const MOST_OFF: (f64, f64) = (0.5, 4.0);
+
+#[derive(Debug, Default)]
+pub struct Stretch {
+    logarithm: f64,
+    /// At the last review: the time, and how many attempts had ever begun.
+    last: (Duration, u64),
+}
+
+impl Stretch {
+    /// How many times longer than usual a scan's next slices should be.
+    pub fn factor(&self) -> f32 {
+        self.logarithm.exp() as f32
+    }
+
+    pub fn review(&mut self, attempts: u64, queries: usize, now: Duration) {
+        let (then, before) = std::mem::replace(&mut self.last, (now, attempts));
+        let seconds = now.saturating_sub(then).as_secs_f64().clamp(1e-3, TIME_TO_ANSWER);
+        let off = ((attempts - before) as f64 / seconds / EASY_RATE).clamp(MOST_OFF.0, MOST_OFF.1);
+        let changed = self.logarithm + off.ln() * seconds / TIME_TO_ANSWER;
+        self.logarithm = if queries < MANY_QUERIES { 0.0 } else { changed.clamp(0.0, MOST.ln()) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The attempts in the last of twenty seconds, if unstretched slices make `rate` a second.
+    fn settled(rate: f64, queries: usize) -> f64 {
+        let (mut stretch, mut attempts) = (Stretch::default(), 0.0);
+        for tick in 1..=400 {
+            attempts += rate / f64::from(stretch.factor()) / 20.0;
+            stretch.review(attempts as u64, queries, Duration::from_millis(50 * tick));
+        }
+        rate / f64::from(stretch.factor())
+    }
+
+    #[test]
+    fn only_a_crowd_that_starts_too_many_attempts_gets_longer_slices() {
+        assert_eq!((settled(30_000.0, 2), settled(3_000.0, 200)), (30_000.0, 3_000.0));
+        assert!((settled(30_000.0, 200) / EASY_RATE - 1.0).abs() < 0.05);
+    }
+}
