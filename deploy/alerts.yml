@@ -50,3 +50,8 @@ groups:
         for: 15m
         annotations:
           summary: "{{ $labels.instance }} has little room left for spills and stored tables."
+      - alert: PivotwellBackupOld
+        expr: pivotwell_backup_age_seconds > 26 * 3600
+        for: 1h
+        annotations:
+          summary: No BACKUP CLUSTER has succeeded for over a day.

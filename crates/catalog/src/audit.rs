@@ -138,6 +138,9 @@ pub(crate) fn save(db: &Transaction, edits: &[Edit]) -> Result<()> {
         if let Edit::ActAs(actor) = edit {
             user = Some(Owner::from(&actor.identity));
         }
+        if let Edit::RestoreCluster(restored) = edit {
+            entries.extend_from_slice(&restored.audit);
+        }
         let Some(user) = &user else { continue };
         entries.extend(events(edit).into_iter().map(|(action, object, detail)| AuditEntry {
             occurred_at,
@@ -232,6 +235,7 @@ fn events(edit: &Edit) -> Vec<Event> {
             ("ALTER TABLE", table.definition.name.clone(), Some(format!("SET retention = {to}")))
         }
         Edit::Undrop { table, .. } => ("UNDROP TABLE", table.definition.name.clone(), None),
+        Edit::RestoreCluster(_) => ("RESTORE CLUSTER", String::new(), None),
         Edit::DropTable { name, .. } => ("DROP TABLE", name.clone(), None),
         Edit::CreateView { name, replace, .. } => {
             ("CREATE VIEW", name.to_string(), replacing(replace))

@@ -4,6 +4,8 @@
 //! of either kind of database can be restored into either.
 
 mod draft;
+mod export;
+mod restoring;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -17,6 +19,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_replication::{LocalRecord, Origin};
 use ring::digest;
 
+pub use self::export::{BackedUpCatalog, Export, ExportedFile};
+pub(crate) use self::restoring::RestoredCluster;
+pub use self::restoring::{RestoredFiles, RestoredTable};
 use crate::database::{address, log, log_chain, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::{origin_of, uproot, was_found_stale};
@@ -306,20 +311,11 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     let failed = |cause| unusable(to, &cause);
     let scratch = draft::begin(to, began).map_err(failed)?;
     let draft = scratch.path().join("backup.db");
-    let backup = Database::open(&draft.to_string_lossy())?;
-    let revision = catalog.read(|source| {
+    let revision = write_database(catalog, &draft, |source, target| {
         let revision = source.counter(REVISION)?;
-        backup.write(Durability::Now, |target| {
-            copy(source, target)?;
-            end_backup(target, began, Some(revision)).map(|_| revision)
-        })
+        copy(source, target)?;
+        end_backup(target, began, Some(revision)).map(|_| revision)
     })?;
-    // The last connection to close moves the log into the file.
-    drop(backup);
-    sqlite::detach_from_log(&draft)?;
-    if draft.with_extension("db-wal").exists() || log::may_have_log(&draft) {
-        return Err(failed(io::Error::other("its log could not be folded in")));
-    }
     let seal = |file: File| {
         let end = file.metadata()?.len();
         file.write_all_at(&seal_of(&file, end)?, end).and_then(|()| file.sync_all())
@@ -331,6 +327,24 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
         .and_then(|()| fs::rename(&draft, to))
         .map_err(failed)?;
     Ok(revision)
+}
+
+/// Makes the SQLite file `to`, which is whole without a log. `fill` is given one snapshot of `catalog`, and the file.
+fn write_database<T>(
+    catalog: &Database,
+    to: &Path,
+    fill: impl Fn(&Transaction, &Transaction) -> Result<T>,
+) -> Result<T> {
+    let file = Database::open(&to.to_string_lossy())?;
+    let value =
+        catalog.read(|source| file.write(Durability::Now, |target| fill(source, target)))?;
+    // The last connection to close moves the log into the file.
+    drop(file);
+    sqlite::detach_from_log(to)?;
+    if to.with_extension("db-wal").exists() || log::may_have_log(to) {
+        return Err(unusable(to, &io::Error::other("its log could not be folded in")));
+    }
+    Ok(value)
 }
 
 fn copy(source: &Transaction, target: &Transaction) -> Result<()> {

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, FileId, Result, SqlState};
 use pivotwell_snapshot::{FileEntry, RowsByFile, TableSnapshot, UNCOMMITTED, WrittenFile};
 
+use crate::backup::RestoredCluster;
 use crate::loaded_files::{FileLoad, LoadHistory, Loads};
 use crate::tables::{replaced, undefined};
 use crate::uncommitted::WriteRead;
@@ -56,6 +57,8 @@ pub struct Written {
     pub(crate) merged: Vec<Arc<FileEntry>>,
     /// Set if the new files have those rows sorted, and not in their old order: the level of the files.
     pub(crate) sorted: Option<u8>,
+    /// Of restored files that had been sorted.
+    pub(crate) levels: Arc<BTreeMap<FileId, u8>>,
     /// Set if it alters a table that it does not make.
     pub(crate) altered: Option<Layout>,
     /// Set if it brings the table back.
@@ -204,6 +207,13 @@ pub(crate) enum Edit {
         table: Arc<Table>,
         dropped: Arc<DroppedTable>,
     },
+    /// Takes the place of all contents, which must be empty.
+    RestoreCluster(Box<RestoredCluster>),
+    /// All that a table has which an earlier edit has made from a backup.
+    RestoreFiles {
+        table: i64,
+        written: Box<Written>,
+    },
     Retention {
         table: Arc<Table>,
         retention: Option<Duration>,
@@ -328,6 +338,10 @@ impl Edit {
         )
     }
 
+    pub fn restores_cluster(&self) -> bool {
+        matches!(self, Self::RestoreCluster(_))
+    }
+
     pub fn changes_nothing(&self) -> bool {
         self.is_premise() || matches!(self, Self::Idle)
     }
@@ -425,6 +439,9 @@ impl Contents {
                 who.require_admin("create an external table")
             }
             Edit::RequireAdmin(deed) => who.require_admin(deed),
+            Edit::RestoreCluster(_) | Edit::RestoreFiles { .. } => {
+                who.require_admin("restore a backup")
+            }
             // The directory checks these as it changes.
             Edit::CreateTable { .. }
             | Edit::Refill { .. }
@@ -535,6 +552,15 @@ impl Contents {
                 self.directory.check_belongs(&table.definition)?;
                 Arc::make_mut(&mut self.tables).insert(name.to_string(), table.clone());
                 self.written.entry(table.id).or_default().undropped = Some(dropped.clone());
+            }
+            Edit::RestoreCluster(restored) => {
+                self.check_empty()?;
+                self.directory_mut().restore(&restored.directory);
+                (self.tables, self.views) = (restored.tables.clone(), restored.views.clone());
+                self.forget_unnamed_views();
+            }
+            Edit::RestoreFiles { table, written } => {
+                self.written.insert(*table, Written::clone(written));
             }
             Edit::Retention { table, retention } => {
                 let relation = self.directory.relation(&table.definition.full_name())?;

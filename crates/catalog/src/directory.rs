@@ -11,6 +11,7 @@
 //! | [`acl`]     | Lists of grants, with PostgreSQL's rules for grantors  |
 //! | [`changes`] | Creates, renames, hands over and drops                 |
 //! | [`former`]  | Puts a dropped table back                              |
+//! | [`restored`]| Puts a backup's directory in place                     |
 //! | [`grants`]  | `GRANT` and `REVOKE`                                   |
 //! | [`attached`] | Iceberg catalogs whose namespaces are schemas         |
 //! | [`store`]   | Its rows in the database                               |
@@ -21,6 +22,7 @@ mod changes;
 mod former;
 mod grants;
 mod names;
+mod restored;
 mod rights;
 pub(crate) mod store;
 mod update;

@@ -55,7 +55,9 @@ use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
 pub use audit::{Audit, AuditEntry, LoggedChange};
-pub use backup::{back_up, restore};
+pub use backup::{
+    BackedUpCatalog, Export, ExportedFile, RestoredFiles, RestoredTable, back_up, restore,
+};
 pub use column_types::is_equal_as_stored;
 pub use contents::{
     Contents, Refill, Written, check_name_length, conflict, is_conflict, keys_conflict,

@@ -25,9 +25,9 @@ pub struct LoadHistory {
 
 /// The files of one `COPY`.
 pub(crate) struct FileLoad {
-    files: FileVersions,
+    pub files: FileVersions,
     /// It must not commit if another has loaded one of them meanwhile.
-    are_new: bool,
+    pub are_new: bool,
 }
 
 /// What a transaction adds to the records of one table.

@@ -53,6 +53,7 @@ pub(crate) use self::newer_keys::NewerKeys;
 pub use self::past::{PastName, PastTable};
 pub use self::retention::{Retained, Room};
 pub use self::undropping::DroppedTable;
+pub(crate) use self::undropping::forget_dropped_tables;
 pub(crate) use self::versions::VersionsOfCommit;
 use crate::{Cached, Catalog, Database, Table, conflict, is_conflict};
 

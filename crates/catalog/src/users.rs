@@ -309,6 +309,18 @@ impl Users {
         self.keep_an_administrator(change)
     }
 
+    /// The users of a `backup`, in the place of these. A cluster that has had users is never left without any.
+    pub(crate) fn restored(&self, backup: &Self) -> Self {
+        let mut users = if backup.is_empty() { self.clone() } else { backup.clone() };
+        users.settings.extend(backup.settings.clone());
+        users.version = self.version.max(backup.version) + 1;
+        users.decoy_key.clone_from(&self.decoy_key);
+        if users.decoy_key.is_empty() && !users.is_empty() {
+            users.decoy_key = secret();
+        }
+        users
+    }
+
     fn existing(&mut self, name: &str) -> Result<&mut User> {
         self.by_name.get_mut(name).ok_or_else(|| undefined(name))
     }

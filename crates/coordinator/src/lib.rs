@@ -1,6 +1,7 @@
 //! The coordinator: sessions, and the clocks and sockets around the scheduler.
 
 mod auto_analyze;
+mod backups;
 pub mod blocking;
 pub mod clock;
 pub mod crash;

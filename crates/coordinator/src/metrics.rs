@@ -35,6 +35,7 @@ pub struct Metrics {
     fullest_worker_memory_ratio: Fraction,
     scheduler_lag_seconds: Fraction,
     pub files_under_replicated: Gauge,
+    pub backup_age_seconds: Gauge,
     registry: Registry,
 }
 
@@ -72,6 +73,7 @@ impl Metrics {
             fullest_worker_memory_ratio: Fraction::default(), "The largest share of its budget that a worker has resident";
             scheduler_lag_seconds: Fraction::default(), "Time since the scheduler began its last step";
             files_under_replicated: Gauge::default(), "Stored files with too few copies that can be reached";
+            backup_age_seconds: Gauge::default(), "Time since the last complete BACKUP CLUSTER began, or else since 1970";
         };
         // A series that appears only with its first event hides that event from `rate`.
         for state in ["finished", "failed", "cancelled"] {

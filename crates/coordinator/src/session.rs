@@ -70,7 +70,7 @@ pub use answer::{Answer, Position, RestoredReaders, SavedAnswer, unread};
 pub use apart::{Relation, ReturnedCheck};
 pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
 use commands::maintenance::{self, INCOMPLETE_TABLES};
-use commands::{attach, cancel, create_view, definitions, export, prepare, vacuum};
+use commands::{attach, backup, cancel, create_view, definitions, export, prepare, vacuum};
 use context::{Client, Context};
 use cursors::Cursor;
 use ddl::Ddl;
@@ -354,6 +354,7 @@ impl Session {
             Command::Maintenance(Maintenance::AcceptCatalog | Maintenance::RecoverCatalog) => {
                 Some(text_schema(INCOMPLETE_TABLES))
             }
+            Command::ShowBackups(_) => Some(text_schema(backup::BACKUP_COLUMNS)),
             Command::Show(name) => Some(self.show(name.as_deref())?.schema().clone()),
             Command::Execute { name, arguments } => {
                 let Prepared { query, parameters, .. } = self.prepared_for(name, arguments)?;
@@ -539,6 +540,16 @@ impl Session {
             }
             Command::Load(load) => return self.load(statement, *load).await.map(Outcome::Done),
             Command::Attach(it) => return attach::run(&context, *it).await.map(Outcome::Done),
+            Command::Backup { location, action } => {
+                let running = backup::run(&context, statement, (location, action), proof);
+                return running.await.map(Outcome::Done);
+            }
+            Command::ShowBackups(location) => {
+                return backup::show(&context, &location).await.map(Outcome::Rows);
+            }
+            Command::RestoreBackup(restore) => {
+                return self.restore_backup(statement, restore).await.map(Outcome::Done);
+            }
             Command::Cancel(query) => cancel::run(&context, query).await?,
 
             Command::Export(export) => {

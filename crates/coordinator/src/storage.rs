@@ -12,6 +12,7 @@
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
 
+mod backups;
 mod catalog_replicas;
 mod commit_result;
 mod committing;
@@ -46,6 +47,7 @@ use pivotwell_replication::{Activity, Discrepancies, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
 
+pub use self::backups::BackedUpFile;
 pub use self::commit_result::{CommitResult, Retry};
 use self::disk_registry::{DiskRegistry, Member};
 use self::in_transit::InTransit;

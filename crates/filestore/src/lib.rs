@@ -10,6 +10,7 @@
 //! a copy is deleted only when a coordinator says so.
 
 mod absence;
+mod backups;
 mod catalog_replica;
 mod copies;
 mod copying;
@@ -28,7 +29,7 @@ mod writer;
 use std::collections::HashMap;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use datafusion::error::DataFusionError;
@@ -39,6 +40,7 @@ use pivotwell_runtime::failure::find;
 use pivotwell_transport::flight::Client;
 use tokio::runtime::Handle;
 
+pub use crate::backups::BackupPlaces;
 use crate::folder::Folder;
 pub use crate::folder::stored_bytes;
 use crate::hangs::HangDetector;
@@ -66,6 +68,7 @@ struct Shared {
     unanswered: Mutex<HashMap<DiskId, Instant>>,
     recent_reads: Arc<RecentReads>,
     serving: Arc<Serving>,
+    backup_places: OnceLock<Arc<BackupPlaces>>,
 }
 
 impl FileStore {
@@ -101,6 +104,7 @@ impl FileStore {
             unanswered,
             recent_reads,
             serving,
+            backup_places: OnceLock::new(),
         });
         scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
         Ok(Self(shared))

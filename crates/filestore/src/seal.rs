@@ -102,6 +102,15 @@ impl Sealed {
         Ok(if tail.is_empty() { body } else { [body, tail].concat().into() })
     }
 
+    /// Makes it the file with another id, and returns its new checksum.
+    pub fn rename(self, id: FileId) -> io::Result<u64> {
+        let sums = self.body_bytes.div_ceil(BLOCK_BYTES) * SUM_BYTES;
+        let (before, rest) = self.tail.split_at((sums + SUM_BYTES) as usize);
+        let checksum = checksum(id, before, &rest[SUM_BYTES as usize..]);
+        let at = self.body_bytes + before.len() as u64;
+        self.file.write_all_at(&checksum.to_le_bytes(), at).map(|()| checksum)
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_all()
     }

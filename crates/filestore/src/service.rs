@@ -16,7 +16,7 @@ use crate::folder::Folder;
 use crate::seal::{first_block, pieces};
 use crate::{FileStore, read_error, write_error};
 
-type Replies = BoxStream<'static, (FileReply, Bytes)>;
+pub(crate) type Replies = BoxStream<'static, (FileReply, Bytes)>;
 
 impl FileService for FileStore {
     fn answer(&self, FileCall { disk, request }: FileCall) -> Replies {
@@ -49,6 +49,8 @@ impl FileService for FileStore {
                 let signs = signs.map(|()| (FileReply::More, Bytes::new()));
                 stream::select(signs, kept.map(last).into_stream()).boxed()
             }
+            FileRequest::BackUp { id, checksum, to } => self.back_up(id, checksum, to),
+            FileRequest::Restore { from, keep_as } => self.restore(from, keep_as),
             FileRequest::Lacks(files) => {
                 self.clone().lacking(files).map(last).into_stream().boxed()
             }
@@ -154,6 +156,6 @@ fn with_end(pieces: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Repli
     replies.chain(stream::iter([last(Ok(FileReply::Done))])).boxed()
 }
 
-fn last(outcome: Result<FileReply>) -> (FileReply, Bytes) {
+pub(crate) fn last(outcome: Result<FileReply>) -> (FileReply, Bytes) {
     (outcome.unwrap_or_else(FileReply::Failed), Bytes::new())
 }

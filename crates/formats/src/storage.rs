@@ -26,7 +26,7 @@ use pivotwell_protocol::{Error, Failure, File, SqlState};
 
 pub use self::answers::unsettled_deletes;
 pub use self::bucket::{Buckets, Object, is_in_bucket};
-pub use self::drafts::{LocalDraft, Upload, outcome_unknown};
+pub use self::drafts::{LocalDraft, UPLOAD_BYTES, Upload, outcome_unknown};
 pub use self::empty_parts::stored_key;
 pub use self::export::Export;
 pub use self::folders::{Folders, local_version};

@@ -280,6 +280,11 @@ pub enum FileRequest {
     TakeBack(Vec<FileId>),
     /// Keep a copy of the replica among the files that are set aside.
     SetReplicaAside,
+    /// Write this disk's copy, verified and synced, to a location in a folder or a bucket.
+    BackUp { id: FileId, checksum: u64, to: String },
+    /// Read the stored file at the location of `from`, and verify it. With an id, keep it as that new file.
+    /// Answered with [`FileReply::Restored`].
+    Restore { from: Arc<File>, keep_as: Option<FileId> },
 }
 
 /// What a disk knows of the catalog. Every disk has a commit id, and a few have a replica: a snapshot,
@@ -387,6 +392,10 @@ pub enum FileReply {
     Inventory(Inventory),
     Replica(ReplicaStatus),
     Failed(Error),
+    /// With the checksum that the file has now.
+    Restored(u64),
+    /// The fault lies with a backup, so no other worker would do better.
+    BackupFailed(Error),
 }
 
 /// Which copies an [`Inventory`] is to name.
@@ -438,6 +447,11 @@ pub fn copy_digest(id: FileId, size: Bytes, health: Health) -> u64 {
 impl FileId {
     pub fn new(write: WriteId, prefix: Option<u16>, random: u64) -> Self {
         Self { write, part: prefix.map_or(random, |prefix| u64::from(prefix) << 48 | random >> 16) }
+    }
+
+    /// For a copy that `write` makes of the file. It keeps the bits of its [`Stripe`].
+    pub fn renewed(self, write: WriteId, random: u64) -> Self {
+        Self::new(write, Some((self.part >> 48) as u16), random)
     }
 
     /// Picks among disks that would all do for the file. The files of one [`Stripe`] pick alike.

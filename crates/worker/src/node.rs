@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use pivotwell_containment::{Executor, Options};
 use pivotwell_exchange::{Bookkeeping, ExchangeReader, OutputStore};
 use pivotwell_executor::compile::Destinations;
-use pivotwell_filestore::FileStore;
+use pivotwell_filestore::{BackupPlaces, FileStore};
 use pivotwell_formats::scan::{Files, Kept};
 use pivotwell_formats::storage::{Buckets, Export, Folders, Storage};
 use pivotwell_protocol::{
@@ -93,6 +93,7 @@ impl Node {
         )?;
         let folders = Arc::new(Folders::new(&config.allow_paths));
         let buckets = Arc::new(Buckets::new(&config.allow_paths)?);
+        stored.allow_backups(BackupPlaces::new(folders.clone(), buckets.clone(), config.memory));
         let kept = MemoryConsumer::new("kept bytes").register(&(pool.clone() as _));
         let kept = Kept::new(kept, budget.kept());
         let storages: Vec<Arc<dyn Storage>> = vec![folders.clone(), buckets.clone()];

@@ -540,7 +540,7 @@ impl Directory {
         Ok(())
     }
 
-    fn remove_relation(&mut self, id: RelationId) {
+    pub(super) fn remove_relation(&mut self, id: RelationId) {
         self.advance();
         self.remove_indexes(id, |_| true);
         let Some(entry) = self.relations.remove(&id) else { return };

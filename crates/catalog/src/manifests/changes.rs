@@ -299,11 +299,14 @@ pub(crate) fn save_written(
     files: &[&WrittenFile],
     logs: &mut DeletionLogs,
 ) -> Result<()> {
+    let mut files = files.iter().copied().map(NewFile::of).collect::<Result<Vec<_>>>()?;
     if let Some(layout) = &written.layout {
+        // Restored rows keep their numbers.
+        let next_row = files.iter().flat_map(|it| &it.numbers).map(|run| run.end).max();
         db.execute(
-            "INSERT INTO stored_tables (id, name, copies, layout, changed, purged)
-             SELECT id, name, $2, $3, 0, 0 FROM tables WHERE id = $1",
-            &values![table, layout.copies, layout.encode()?],
+            "INSERT INTO stored_tables (id, name, copies, layout, changed, purged, next_row)
+             SELECT id, name, $2, $3, 0, 0, $4 FROM tables WHERE id = $1",
+            &values![table, layout.copies, layout.encode()?, next_row.unwrap_or(0)],
         )?;
     }
     if let Some(layout) = &written.altered {
@@ -313,7 +316,6 @@ pub(crate) fn save_written(
         )?;
     }
     let layout_version = written.files_version.unwrap_or_default();
-    let mut files = files.iter().copied().map(NewFile::of).collect::<Result<Vec<_>>>()?;
     if written.sorted.is_some() {
         let carried_over = written.deleted.values().map(RowSet::len).sum();
         logs.replace_by_sorted(db, revision, &written.merged, carried_over)?;
@@ -331,7 +333,10 @@ pub(crate) fn save_written(
         (None, [rewritten]) => rewritten.record.level,
         (None, _) => 0,
     };
-    files.iter_mut().for_each(|file| (file.level, file.layout_version) = (level, layout_version));
+    for file in &mut files {
+        file.level = written.levels.get(&file.id).copied().unwrap_or(level);
+        file.layout_version = layout_version;
+    }
     let unnumbered = Vec::from_iter(files.iter_mut().filter(|file| file.numbers.is_empty()));
     let rows: u64 = unnumbered.iter().map(|file| file.shape.rows().0).sum();
     let sql = "UPDATE stored_tables

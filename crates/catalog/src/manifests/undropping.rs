@@ -119,3 +119,10 @@ pub(super) fn save(
         _ => Ok(()),
     }
 }
+
+/// For a restored directory, whose relations and roles may have the ids that those tables' had.
+pub(crate) fn forget_dropped_tables(db: &Transaction, revision: u64) -> Result<()> {
+    let sql = "UPDATE stored_tables SET former_entry = NULL, relation = NULL, owner = NULL, retention = 0,
+                   changed = $1 WHERE id >= 0 AND dropped IS NOT NULL";
+    db.execute(sql, &values![revision]).map(drop)
+}

@@ -16,8 +16,8 @@ use super::keys::KeyChecks;
 use super::{Commit, Uncommitted};
 use crate::contents::{Contents, Edit, Meaning, Written, conflict, not_gathered};
 use crate::manifests::{
-    DeletionLogs, VersionsOfCommit, has_more_copies, has_rows_since, release, revise_in,
-    save_written,
+    DeletionLogs, VersionsOfCommit, forget_dropped_tables, has_more_copies, has_rows_since,
+    release, revise_in, save_written,
 };
 use crate::{Catalog, Transaction};
 
@@ -151,6 +151,10 @@ impl Catalog {
             save_written(db, revision, table, written, files, &mut additions.deletions)?;
         }
         revision.map(|revision| additions.deletions.save(db, revision)).transpose()?;
+        let mut edits = group.iter().flat_map(|(uncommitted, _)| &uncommitted.edits);
+        if let Some(revision) = revision.filter(|_| edits.any(Edit::restores_cluster)) {
+            forget_dropped_tables(db, revision)?;
+        }
         ended.begin_next(db, &after)?;
         Ok(outcomes)
     }

@@ -44,6 +44,8 @@ impl Command {
             | Set { .. }
             | ResetAll
             | Show(_)
+            // It checks for itself, and is no write.
+            | ShowBackups(_)
             | Transaction(_)
             | DiscardAll
             | DiscardTemporary
@@ -63,6 +65,7 @@ impl Command {
             Attach(_) => Audience::Administrators("attach or refresh a catalog"),
             CreateExternal => Audience::Administrators("create an external table"),
             Export(_) | Load(_) => Audience::Administrators("copy to or from the servers' files"),
+            Backup { .. } | RestoreBackup(_) => Audience::Administrators("make or read backups"),
             Maintenance(_) => Audience::Administrators("maintain the cluster"),
         }
     }

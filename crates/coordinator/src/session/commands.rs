@@ -2,6 +2,7 @@
 //! [`Context`](super::context::Context), and no session. Their syntax is in [`statement`](super::statement).
 
 pub mod attach;
+pub mod backup;
 pub mod cancel;
 pub mod create_view;
 pub mod definitions;
@@ -10,5 +11,6 @@ pub mod load;
 pub mod maintenance;
 mod materialized;
 pub mod prepare;
+pub mod restore_backup;
 pub mod vacuum;
 pub mod write;

@@ -30,6 +30,7 @@ use pivotwell_runtime::numerics::Rounding;
 use pivotwell_sql::lower::{Lowered, lower};
 
 pub use self::any_keys::marker_of;
+pub(super) use self::past::changes_to_follow;
 use super::host::Host;
 use super::parameters::{self, Destination, Parameter, Purpose};
 use super::pg_catalog::{self, SET_CONFIG, Viewer};

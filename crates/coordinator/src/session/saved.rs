@@ -235,7 +235,8 @@ impl Session {
     pub fn is_unrepeatable(&self, statement: &Statement) -> bool {
         let has_own_id =
             matches!(statement.command, Command::Export(_)) && !self.has_uncommitted_changes();
-        statement.command.acts_at_once() && !has_own_id
+        let is_harmless = matches!(statement.command, Command::Backup { .. });
+        statement.command.acts_at_once() && !has_own_id && !is_harmless
     }
 
     /// For an export that has been announced as a commit.

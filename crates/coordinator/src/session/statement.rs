@@ -2,6 +2,7 @@
 //! reaches DataFusion, which would read and write files anywhere.
 
 pub(super) mod attach;
+pub(super) mod backup;
 pub(super) mod copy_files;
 pub(super) mod copy_out;
 pub(super) mod create_view;
@@ -25,6 +26,7 @@ use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use self::attach::Attachment;
+use self::backup::{BackupAction, RestoreBackup};
 use self::copy_files::{Export, Load};
 use self::copy_out::CopyOptions;
 use self::create_view::CreateView;
@@ -76,6 +78,12 @@ pub(super) enum Command {
     /// `ALTER TABLE` for columns and keys, which may write the table again.
     AlterColumns,
     Restore(Restore),
+    Backup {
+        location: String,
+        action: BackupAction,
+    },
+    ShowBackups(String),
+    RestoreBackup(RestoreBackup),
     /// Creates a stored table, or changes the rows of one.
     Write {
         returns: bool,
@@ -258,6 +266,7 @@ impl Statement {
                 | Explain { .. }
                 | Describe(_)
                 | Show(_)
+                | ShowBackups(_)
                 | Fetch { skip: false, .. }
                 | Execute { .. }
                 | Write { returns: true }

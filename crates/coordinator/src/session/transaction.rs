@@ -163,7 +163,7 @@ impl Command {
 
     /// It changes something beyond its session, and does not wait for a commit.
     pub(super) fn acts_at_once(&self) -> bool {
-        matches!(self, Self::Export(_) | Self::Maintenance(_))
+        matches!(self, Self::Export(_) | Self::Maintenance(_) | Self::Backup { .. })
     }
 
     fn is_undone_by_rollback(&self) -> bool {

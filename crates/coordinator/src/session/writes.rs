@@ -105,6 +105,11 @@ pub struct Unrecorded {
 }
 
 impl Unrecorded {
+    /// For a write that has run no query.
+    pub fn of_whole_tables(record: Record, rows: Rows) -> Self {
+        Self { record, totals: Totals::default(), rows, creates: true }
+    }
+
     pub async fn record(self, error: Option<&Error>) -> Result<()> {
         self.record.end(self.totals, error).await
     }

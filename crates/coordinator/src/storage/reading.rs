@@ -32,6 +32,8 @@ pub(super) struct Snapshots {
     latest: HashMap<i64, (u64, Arc<Pin>)>,
     /// Each with its table and its revision.
     pins: Vec<(i64, u64, Weak<Pin>)>,
+    /// The revisions as of which backups read all tables.
+    backups: Vec<Weak<u64>>,
 }
 
 struct Pin {
@@ -277,6 +279,20 @@ impl Storage {
         pin
     }
 
+    /// No file that a table has from now on is deleted, for as long as the result is held.
+    pub async fn keep_all_files(&self) -> Result<Arc<u64>> {
+        if self.0.driver.file_locations.reporting_since().is_none() {
+            self.blocking(Self::report).await?;
+        }
+        let keeping = self.blocking(|storage| {
+            let (mut snapshots, manifests) = storage.lock_snapshots()?;
+            let revision = Arc::new(manifests.revision);
+            snapshots.backups.push(Arc::downgrade(&revision));
+            Ok(revision)
+        });
+        keeping.await
+    }
+
     /// The revision before which nothing will be pinned, and the tables that are read as of an
     /// earlier one.
     pub(super) fn pins(&self) -> Result<(u64, BTreeMap<i64, u64>)> {
@@ -293,7 +309,9 @@ impl Storage {
         for (table, added) in self.commits_of_open_writes(&manifests) {
             pinned.entry(table).and_modify(|it| *it = added.min(*it)).or_insert(added);
         }
-        Ok((manifests.revision, pinned))
+        snapshots.backups.retain(|it| it.strong_count() > 0);
+        let backups = snapshots.backups.iter().filter_map(Weak::upgrade);
+        Ok((backups.fold(manifests.revision, |oldest, it| oldest.min(*it)), pinned))
     }
 
     /// The tables that have files of open writes, each with the revision that added the first. A query
@@ -310,7 +328,7 @@ impl Storage {
     }
 
     /// As the catalog was last read, those that serve first.
-    fn listed_holders(&self, id: FileId) -> Vec<Arc<Holder>> {
+    pub(super) fn listed_holders(&self, id: FileId) -> Vec<Arc<Holder>> {
         let manifests = self.0.catalog.manifest_store().last_read();
         let Some(file) = manifests.files.get(id) else { return Vec::new() };
         let disk_registry = self.0.disk_registry.borrow();

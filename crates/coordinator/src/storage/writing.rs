@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::{Checked, Manifests};
 use pivotwell_formats::write::summary::SAMPLE_ROWS;
 use pivotwell_protocol::{
-    DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, RowOrder, SqlState,
+    Bytes, DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, RowOrder, SqlState,
     Stored, TableTarget, Target, Urgency, WriteId, around, count_zones, take_apart,
 };
 use pivotwell_snapshot::WrittenFile;
@@ -196,6 +196,20 @@ impl Write {
         }
     }
 
+    /// A new file that one disk has, with the other copies that can be made at once. The commit makes the rest.
+    pub(super) async fn with_copies(&self, mut stored: Stored, size: Bytes) -> File {
+        let (location, turn) = (stored.id.location(&self.target.table), stored.id.turn());
+        let source = File { location, size, stored: Some(stored.clone()), ..File::default() };
+        let (disks, zones) = {
+            let disk_registry = self.storage.0.disk_registry.borrow();
+            (disk_registry.writable(), disk_registry.zones_needed)
+        };
+        if !self.is_safe(&stored, zones) {
+            let _ = self.copy_again(source.clone().into(), &mut stored, &disks, zones, turn).await;
+        }
+        File { stored: Some(stored), ..source }
+    }
+
     /// Whether each of `files` names a holder that serves. It asks nobody.
     pub fn can_reach(&self, files: &[WrittenFile]) -> bool {
         let disk_registry = self.storage.0.disk_registry.borrow();
@@ -264,7 +278,8 @@ impl Write {
             }
             stored.holders.retain(stays);
             if !self.is_safe(stored, zones) {
-                short.push(self.copy_again(source.into(), stored, &disks, zones));
+                let turn = stored.id.part as usize;
+                short.push(self.copy_again(source.into(), stored, &disks, zones, turn));
             }
         }
         stream::iter(short).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
@@ -324,11 +339,12 @@ impl Write {
         stored: &mut Stored,
         disks: &[Arc<Holder>],
         zones: usize,
+        turn: usize,
     ) -> Result<()> {
         let TableTarget { table, copies, .. } = &self.target;
         let (mut failure, mut failures) = (too_few_workers(table, *copies, disks.len()), 0);
         let mut candidates = match stored.holders.first() {
-            Some(holder) => around(holder, disks, stored.id.part as usize),
+            Some(holder) => around(holder, disks, turn),
             None => disks.to_vec(),
         };
         candidates.retain(|disk| stored.holders.iter().all(|holder| holder.disk != disk.disk));

@@ -29,7 +29,7 @@ impl Folders {
     }
 
     /// Links are resolved first, so that none leads out of an allowed folder.
-    pub(super) fn resolve(&self, location: &str) -> Result<PathBuf, Failure> {
+    pub fn resolve(&self, location: &str) -> Result<PathBuf, Failure> {
         let path = std::fs::canonicalize(location).map_err(|e| unreadable(location, &e))?;
         let allows = |folder: &PathBuf| {
             path.starts_with(folder) || folder.canonicalize().is_ok_and(|f| path.starts_with(f))

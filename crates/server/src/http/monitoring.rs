@@ -64,6 +64,8 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
     let text = site.blocking(|Site { engine, .. }| {
         engine.metrics.files_under_replicated.set(engine.storage.files_under_replicated() as i64);
+        let backup_age = chrono::Utc::now() - engine.catalog().last_backup();
+        engine.metrics.backup_age_seconds.set(backup_age.num_seconds());
         engine.metrics.workers_lost.set(engine.storage.lost_workers().len() as i64);
         Ok(engine.metrics.encode(&engine.driver, &engine.storage.workers()))
     });

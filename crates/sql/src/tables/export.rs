@@ -22,7 +22,9 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -32,10 +34,10 @@ use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Roll};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::storage::{
-    LocalDraft, Object, PartSizes, Upload, outcome_unknown, unsettled_deletes,
+    LocalDraft, Object, PartSizes, Ranges, Upload, outcome_unknown, unsettled_deletes,
 };
 use pivotwell_formats::write::Draft;
-use pivotwell_protocol::{Error, File, QueryId, Result, SqlState};
+use pivotwell_protocol::{Bytes, Error, File, QueryId, Result, SqlState};
 use pivotwell_snapshot::WrittenFile;
 
 use super::Tables;
@@ -184,6 +186,12 @@ impl Tables {
         })
     }
 
+    /// Opens a file of this `size`, which [`Outlet::files`] has listed.
+    pub fn open_listed(&self, file: &Outlet, size: u64) -> Result<Arc<dyn Ranges>> {
+        let file = File { location: file.location(), size: Bytes(size), ..File::default() };
+        self.0.places.open(&file.into())
+    }
+
     /// Takes a `folder` for the files of a `query` of this `coordinator`.
     pub async fn stage(&self, folder: Outlet, coordinator: u64, query: QueryId) -> Result<Staging> {
         let cluster = self.off_the_runtime(|shared| shared.catalog.cluster_id()).await?;
@@ -243,7 +251,7 @@ impl Outlet {
         }
     }
 
-    async fn touch(&self) -> Result<()> {
+    pub async fn touch(&self) -> Result<()> {
         match self {
             Self::Local(_) => {
                 self.draft(PartSizes::default())?.publish().await.map(drop).map_err(to_error)
@@ -291,6 +299,51 @@ impl Outlet {
         }
     }
 
+    /// The name and the size of each file in this folder. It need not exist.
+    pub async fn files(&self) -> Result<Vec<(String, u64)>> {
+        let folder = match self {
+            Self::Bucket(folder) => folder,
+            Self::Local(path) => {
+                let list = |path: &Path| {
+                    let mut files = Vec::new();
+                    for entry in path.read_dir()? {
+                        let entry = entry?;
+                        let found = unless_absent(entry.metadata().map(Some))?;
+                        let name = entry.file_name().to_string_lossy().into_owned();
+                        files.extend(found.filter(|it| it.is_file()).map(|it| (name, it.len())));
+                    }
+                    Ok(files)
+                };
+                return on_disk(path, move |path| unless_absent(list(path))).await;
+            }
+        };
+        let (mut files, mut page_token) = (Vec::new(), None);
+        loop {
+            let from = PaginatedListOptions { page_token, ..Default::default() };
+            let page = folder.page(&folder.prefix(), from).await?;
+            let inside = |it: &ObjectMeta| {
+                let name = it.location.prefix_match(&folder.key)?.exactly_one().ok()?;
+                Some((name.as_ref().to_owned(), it.size))
+            };
+            files.extend(page.result.objects.iter().filter_map(inside));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                return Ok(files);
+            }
+        }
+    }
+
+    /// Makes this folder, unless it is there, so that only this account can enter it.
+    pub async fn create_private_folder(&self) -> Result<()> {
+        let Self::Local(path) = self else { return Ok(()) };
+        on_disk(path, |path| match path.try_exists()? {
+            true => Ok(()),
+            false => create_folder(path)
+                .and_then(|()| std::fs::set_permissions(path, PermissionsExt::from_mode(0o700))),
+        })
+        .await
+    }
+
     /// Makes the names in this folder outlast a crash.
     async fn sync(&self) -> Result<()> {
         let Self::Local(path) = self else { return Ok(()) };
@@ -298,7 +351,7 @@ impl Outlet {
     }
 
     /// The file need not exist.
-    async fn remove_file(&self) -> Result<()> {
+    pub async fn remove_file(&self) -> Result<()> {
         match self {
             Self::Local(path) => on_disk(path, |it| unless_absent(std::fs::remove_file(it))).await,
             Self::Bucket(object @ Object { client, key, .. }) => {

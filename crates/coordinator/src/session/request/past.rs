@@ -136,7 +136,7 @@ fn query(sql: &str) -> Result<Box<ast::Query>> {
 /// Takes the grants, views and indexes of today's columns along to the `past` ones. Those of a column that the
 /// table lacked go. Columns are the same by their ids. Across a replacement, views and indexes go by
 /// their names, and no grant on a column stays.
-fn changes_to_follow(
+pub fn changes_to_follow(
     directory: &Directory,
     entry: &RelationEntry,
     today: &(Table, Layout),

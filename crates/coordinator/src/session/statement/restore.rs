@@ -1,4 +1,4 @@
-//! The syntax of `RESTORE TABLE`.
+//! The syntax of `RESTORE`.
 
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -7,6 +7,7 @@ use pivotwell_protocol::Result;
 use pivotwell_sql::tables::written_name;
 use serde::{Deserialize, Serialize};
 
+use super::{Command, backup};
 use crate::session::script::{Piece, syntax};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,11 +17,19 @@ pub struct Restore {
     pub time: String,
 }
 
-pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Restore> {
-    let wrong = |error| syntax(error).with_hint("Write RESTORE TABLE name TO TIMESTAMP '…'.");
+pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
+    let wrong = |error| {
+        syntax(error).with_hint("Write RESTORE TABLE name TO TIMESTAMP '…', RESTORE TABLE name FROM '…' or RESTORE CLUSTER FROM '…'.")
+    };
     parser.advance_token();
+    if backup::take(parser, "CLUSTER") {
+        return backup::parse_restore(parser, None);
+    }
     parser.expect_keyword_is(K::TABLE).map_err(wrong)?;
     let table = written_name(&parser.parse_object_name(false).map_err(wrong)?)?;
+    if parser.peek_keyword(K::FROM) {
+        return backup::parse_restore(parser, Some(table));
+    }
     parser.expect_keywords(&[K::TO, K::TIMESTAMP]).map_err(wrong)?;
     let _ = parser.parse_keywords(&[K::AS, K::OF]);
     let rest = parser.index()..piece.tokens.len();
@@ -28,5 +37,5 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Restore> {
         return parser.expected("a time", parser.peek_token()).map_err(wrong);
     };
     rest.for_each(|_| parser.advance_token());
-    Ok(Restore { table, time: time.text.into() })
+    Ok(Command::Restore(Restore { table, time: time.text.into() }))
 }

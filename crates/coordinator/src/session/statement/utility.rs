@@ -10,7 +10,7 @@ use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, QueryId, Result, SqlState};
 
 use super::maintenance::Maintenance;
-use super::{Command, Statement, copy_out, create_view, prepared, vacuum};
+use super::{Command, Statement, backup, copy_out, create_view, prepared, vacuum};
 use crate::session::script::{Piece, syntax, text_of};
 use crate::session::search_path;
 use crate::session::transaction::Control;
@@ -28,13 +28,13 @@ pub(super) fn parse(piece: &Piece) -> Result<Option<Command>> {
         "CREATE" => create_view::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
         "VACUUM" => |parser, _| vacuum::parse(parser).map(|it| Some(Command::Vacuum(it))),
-        "RESTORE" => |parser, piece| {
-            super::restore::parse(parser, piece).map(|it| Some(Command::Restore(it)))
-        },
+        "RESTORE" => |parser, piece| super::restore::parse(parser, piece).map(Some),
+        "BACKUP" | "VERIFY" | "EXPIRE" => |parser, _| backup::parse(parser),
+        "SHOW" => |parser, _| backup::parse(parser)?.map_or_else(|| simple(parser), Ok).map(Some),
         "REFRESH" => |parser, _| super::materialized::parse_refresh(parser).map(Some),
         "UNLISTEN" => |parser, _| unlisten(parser).map(Some),
-        "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END"
-        | "ROLLBACK" | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),
+        "SET" | "RESET" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END" | "ROLLBACK"
+        | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),
         _ => return Ok(None),
     };
     let mut parser = Parser::new(&GenericDialect).with_tokens(piece.tokens.clone());

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use pivotwell_catalog::Table;
 use pivotwell_protocol::Result;
 
+use crate::session::commands::restore_backup;
 use crate::session::commands::write::{self, Made};
 use crate::session::merging::Merge;
+use crate::session::statement::backup::RestoreBackup;
 use crate::session::writes::Staged;
 use crate::session::{Done, Parameter, Session, Statement};
 
@@ -39,6 +41,19 @@ impl Session {
             tracing::debug!(%error, "a transaction's files could not be merged");
         }
         Ok(done)
+    }
+
+    pub(in crate::session) async fn restore_backup(
+        &mut self,
+        statement: &Statement,
+        restore: RestoreBackup,
+    ) -> Result<Done> {
+        let restored = restore_backup::run(&self.context(), statement, restore).await?;
+        if let Some(transaction) = &mut self.transaction {
+            transaction.writes.extend(restored.writes);
+        }
+        self.unrecorded = Some(restored.unrecorded);
+        Ok(restored.done)
     }
 
     /// Of those that the open transaction has added to `table`. If it fails, they stay as they are.
