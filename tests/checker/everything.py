@@ -28,6 +28,7 @@ RUNS = [
     ["tests.checker.writes.loads"],
     ["tests.checker.writes.new_files"],
     ["tests.checker.writes.transactions"],
+    ["tests.checker.writes.backups"],
     ["tests.checker.writes.upkeep"],
     ["tests.checker.writes.upkeep", "--catalog", "postgres"],
     ["tests.checker.takeover", "--queries", "200", "--faults", "100", "--kinds", *_OF_PAGES],

@@ -9,7 +9,7 @@ from tests.checker.faults import KINDS
 from tests.checker.judge import judge
 from tests.checker.run import Plan, run
 from tests.checker.takeover import run as takeover
-from tests.checker.writes import changes, keys, loads, new_files, past
+from tests.checker.writes import backups, changes, keys, loads, new_files, past
 from tests.checker.writes import run as writes
 
 PARTITIONS = [name for name, kind in KINDS.items() if kind.partition]
@@ -58,6 +58,13 @@ def test_writes_are_whole_and_kept_while_nodes_and_disks_fail(tmp_path):
 def test_a_sample_of_a_scenario_under_kills_and_pauses(tmp_path, module, statements):
     plan = module.Plan(statements, 6, kinds=["kill", "pause"], longest_fault_seconds=2)
     held, text = module.SCENARIO.check(plan, tmp_path)
+    assert held, f"{text}\nin {tmp_path}"
+
+
+def test_a_backup_under_faults_is_restored_on_other_workers(tmp_path):
+    kinds = ["kill", "pause", "kill_and_empty", "kill_coordinator"]
+    plan = backups.Plan(100, 6, kinds=kinds, longest_fault_seconds=2)
+    held, text = backups.SCENARIO.check(plan, tmp_path)
     assert held, f"{text}\nin {tmp_path}"
 
 

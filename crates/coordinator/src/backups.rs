@@ -198,7 +198,11 @@ impl BackupFolder {
         part: &str,
     ) -> Result<Vec<u8>> {
         let mut all = Vec::new();
-        self.read(listing, name, part, |bytes| Ok(all.extend_from_slice(bytes))).await?;
+        let keep = |bytes: &[u8]| {
+            all.extend_from_slice(bytes);
+            Ok(())
+        };
+        self.read(listing, name, part, keep).await?;
         Ok(all)
     }
 
