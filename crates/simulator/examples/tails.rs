@@ -10,7 +10,7 @@
 
 mod figures;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -75,12 +75,14 @@ fn alone(cluster: &mut Cluster, figures: &mut Figures) {
 
 /// Capacity is what the machines could do if none of their time were idle or spent on sending.
 fn peak(cluster: &mut Cluster, figures: &mut Figures, fault: Option<Fault>) {
-    let (mut alone, mut seconds, mut weights) = (BTreeMap::new(), 0.0, 0.0);
+    let (mut alone, mut work) = (BTreeMap::new(), BTreeMap::new());
+    let (mut seconds, mut weights) = (0.0, 0.0);
     for (kind, weight) in PEAK_HOUR_IN_STRIPES.into_iter().rev() {
         let mut tails = [(); 3].map(|()| cluster.tail_of(kind));
         tails.sort_by_key(|it| it.took);
         alone.insert(kind, tails[1].took);
-        seconds += f64::from(weight) * tails[1].took.as_secs_f64() / tails[1].over_ideal;
+        work.insert(kind, tails[1].took.div_f64(tails[1].over_ideal));
+        seconds += f64::from(weight) * work[&kind].as_secs_f64();
         weights += f64::from(weight);
     }
     (cluster.mix, cluster.users) = (&PEAK_HOUR_IN_STRIPES, 600);
@@ -95,10 +97,34 @@ fn peak(cluster: &mut Cluster, figures: &mut Figures, fault: Option<Fault>) {
     note(figures, "MB sent: the busiest over the mean", most / mean);
     note(figures, "% remote", 100.0 * interval.remote());
     note(figures, "% of capacity used well", 100.0 * interval.efficiency());
+    for (kind, took) in on_a_perfect_cluster(&all, &work) {
+        note(figures, "slowdown of a perfect cluster", took.div_duration_f64(alone[&kind].max(FLOOR)));
+    }
     for Ended { kind, took, .. } in all {
         let slowdown = took.div_duration_f64(alone[&kind].max(FLOOR));
         note(figures, format!("seconds: {kind:?}"), took.as_secs_f64());
         note(figures, format!("slowdown: {kind:?}"), slowdown);
         note(figures, "slowdown", slowdown);
     }
+}
+
+/// How long the same arrivals would take if all machines were one core that has no faults, and that always
+/// runs the query with the least `work` left. What exceeds a query's time alone here is only queueing.
+fn on_a_perfect_cluster(all: &[Ended], work: &BTreeMap<Kind, Duration>) -> Vec<(Kind, Duration)> {
+    let mut arrivals = Vec::from_iter(all.iter().map(|it| (it.submitted, it.kind)));
+    arrivals.sort();
+    let (mut now, mut waiting, mut ended) = (Duration::ZERO, BTreeSet::new(), Vec::new());
+    for (next, kind) in arrivals.into_iter().map(|it| (it.0, Some(it.1))).chain([(Duration::MAX, None)]) {
+        while now < next && let Some((left, since, kind)) = waiting.pop_first() {
+            let served = Duration::min(left, next - now);
+            now += served;
+            match served == left {
+                true => ended.push((kind, now - since)),
+                false => _ = waiting.insert((left - served, since, kind)),
+            }
+        }
+        now = next;
+        waiting.extend(kind.map(|kind| (work[&kind], now, kind)));
+    }
+    ended
 }

@@ -58,6 +58,7 @@ pub enum Arrivals {
 #[derive(Debug)]
 pub struct Ended {
     pub kind: Kind,
+    pub submitted: Duration,
     pub took: Duration,
     pub costs: Costs,
 }
@@ -234,6 +235,7 @@ impl Cluster {
                 let (case, submitted) = self.cases.remove(&query)?;
                 return Some(Ended {
                     kind: case.kind,
+                    submitted,
                     took: self.now - submitted,
                     costs: totals.costs,
                 });
