@@ -125,6 +125,11 @@ impl StageEntry {
                 return gains.then_some(left);
             }
         }
+        // The first attempts to commit are the quickest, so they do not show what is usual.
+        let commits = self.timing.commits as usize;
+        if commits > 0 && self.slices.len() - self.waiting.len() > 2 * commits {
+            return None;
+        }
         let (slice, age) = (&self.slices[attempt.slice], cx.now - attempt.started_at);
         let usual = self.usual(attempt.slice, self.timing.took.as_secs_f64());
         let usual = usual.or_else(|| self.guess(cx))?;

@@ -98,7 +98,11 @@ fn peak(cluster: &mut Cluster, figures: &mut Figures, fault: Option<Fault>) {
     note(figures, "% remote", 100.0 * interval.remote());
     note(figures, "% of capacity used well", 100.0 * interval.efficiency());
     for (kind, took) in on_a_perfect_cluster(&all, &work) {
-        note(figures, "slowdown of a perfect cluster", took.div_duration_f64(alone[&kind].max(FLOOR)));
+        note(
+            figures,
+            "slowdown of a perfect cluster",
+            took.div_duration_f64(alone[&kind].max(FLOOR)),
+        );
     }
     for Ended { kind, took, .. } in all {
         let slowdown = took.div_duration_f64(alone[&kind].max(FLOOR));
@@ -114,8 +118,12 @@ fn on_a_perfect_cluster(all: &[Ended], work: &BTreeMap<Kind, Duration>) -> Vec<(
     let mut arrivals = Vec::from_iter(all.iter().map(|it| (it.submitted, it.kind)));
     arrivals.sort();
     let (mut now, mut waiting, mut ended) = (Duration::ZERO, BTreeSet::new(), Vec::new());
-    for (next, kind) in arrivals.into_iter().map(|it| (it.0, Some(it.1))).chain([(Duration::MAX, None)]) {
-        while now < next && let Some((left, since, kind)) = waiting.pop_first() {
+    for (next, kind) in
+        arrivals.into_iter().map(|it| (it.0, Some(it.1))).chain([(Duration::MAX, None)])
+    {
+        while now < next
+            && let Some((left, since, kind)) = waiting.pop_first()
+        {
             let served = Duration::min(left, next - now);
             now += served;
             match served == left {

@@ -58,8 +58,9 @@ impl Slicer<'_> {
             (count as usize).min(self.at_most.max(BUCKETS.into()))
         };
         let to_fit = to_hold(LARGEST_BUCKET_SLICE.0.max(memory / 12));
+        let received = self.costs.sent(self.estimates.parts_size(&all).bytes.0 as f64, 1.0);
         let wished = self
-            .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)
+            .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64 + received, SHUFFLE_WAVES)
             .min((SHUFFLE_WAVES * self.costs.slots()).max(BUCKETS.into()))
             .max(to_hold(LARGEST_BUCKET_SLICE.0));
         let (count, calls_many) = self.afford(parts, wished, to_fit);

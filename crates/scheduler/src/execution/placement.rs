@@ -27,6 +27,9 @@ pub const WORKERS_CONSIDERED: usize = 16;
 /// How many of its oldest waiting stages a busy query looks at after each event. A deep recursion
 /// that has lost its worker has thousands, each of which waits for the one before.
 pub const STAGES_CONSIDERED: usize = 128;
+/// Of its oldest so many, one goes first if it wants so many times less slot time than the oldest.
+const STAGES_COMPARED: usize = 8;
+const FAR_SMALLER: f64 = 8.0;
 /// The most attempts that a queued query runs at once, on its admission budget.
 const ATTEMPTS_WHILE_QUEUED: usize = 4;
 
@@ -142,7 +145,9 @@ impl QueryExecution {
     pub fn place_one(&mut self, cx: &mut Context<'_>) -> Placing {
         let (mut after, mut placing) = (None, Placing::NotReady);
         let mut passed_over = 0;
-        while let Some(stage) = self.next_wanting(after) {
+        let mut small = self.far_smaller_stage(cx);
+        while let Some(stage) = small.or_else(|| self.next_wanting(after)) {
+            let is_early = small.take().is_some();
             let before = self.reopenings();
             let ready =
                 self.ledger.stage(stage).not_before <= cx.now && self.ensure_inputs(cx, stage);
@@ -150,7 +155,7 @@ impl QueryExecution {
                 return Placing::NotReady;
             }
             self.ledger.assign_stripes(stage, cx.workers);
-            match ready.then(|| self.choose(cx, stage)).flatten() {
+            match ready.then(|| self.choose(cx, stage, is_early)).flatten() {
                 Some(Choice::Run(slice, _))
                     if !self.ledger.has_relayed_inputs(self.ledger.stage(stage), slice) => {}
                 Some(Choice::Run(slice, worker) | Choice::RunFromAfar(slice, worker, _))
@@ -187,6 +192,9 @@ impl QueryExecution {
                 }
                 None => {}
             }
+            if is_early {
+                continue;
+            }
             // Making sure of the inputs may have set other stages waiting.
             after = (before == self.reopenings()).then_some(stage);
             passed_over = if after.is_some_and(|it| !is_copier(it)) { passed_over + 1 } else { 0 };
@@ -213,12 +221,28 @@ impl QueryExecution {
         }
     }
 
+    /// A later stage that wants far less than the oldest. What waits for it can then run beside that one,
+    /// and not on a few slots after it.
+    fn far_smaller_stage(&self, cx: &Context<'_>) -> Option<StageId> {
+        let stages = self.ledger.wanting().iter().take(STAGES_COMPARED);
+        let mut stages =
+            stages.map(|&id| (id, self.ledger.stage(id))).filter(|it| it.1.is_planned());
+        let (_, oldest) =
+            stages.next().filter(|it| it.1.backlog() > cx.workers.slots() as usize)?;
+        let work = |it: &StageEntry| {
+            Some(it.expected(*it.waiting.first()?, cx).as_secs_f64() * it.backlog() as f64)
+        };
+        let is_smaller = |it: &StageEntry| Some(FAR_SMALLER * work(it)? < work(oldest)?);
+        stages.find(|it| is_smaller(it.1) == Some(true)).map(|it| it.0)
+    }
+
     /// Changes whenever a stage is set waiting for the sake of another.
     fn reopenings(&self) -> (u64, usize, usize) {
         (self.totals.attempts_retried, self.ledger.stages().len(), self.ledger.wanting().len())
     }
 
-    fn choose(&self, cx: &Context<'_>, stage: StageId) -> Option<Choice> {
+    /// A stage that `is_early` goes before an older one, which would refill each place beside the slots.
+    fn choose(&self, cx: &Context<'_>, stage: StageId, is_early: bool) -> Option<Choice> {
         let entry = self.ledger.stage(stage);
         // The workers that its slices are cut for. A query that gets few slots has little use for a choice.
         let takers = cx.workers.count().clamp(1, 1 + self.ledger.attempts().len());
@@ -242,7 +266,9 @@ impl QueryExecution {
         // A second source waits there too, or the readers that it is to relieve would take each place.
         let extra = match self.ledger.first_holder(stage, first) {
             Some(_) => self.most_beside_slots(),
-            None => usize::from(entry.backlog() > cx.workers.slots() as usize || is_copier(stage)),
+            None => usize::from(
+                entry.backlog() > cx.workers.slots() as usize || is_early || is_copier(stage),
+            ),
         };
         let rank = |query| cx.shares.rank(query, cx.workers.slots());
         let own = rank(self.term.query);
