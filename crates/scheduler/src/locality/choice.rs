@@ -48,7 +48,7 @@ const BALANCING_AT_REST: u32 = 8;
 /// Near its stage's end, a slice is divided into at most so many parts, so many times over.
 const MOST_WAYS_FOR_THE_END: usize = 4;
 const DEEPEST_FOR_THE_END: usize = 2;
-/// A part takes at least so many seconds, and so long that all slots together start at most so many a second.
+/// A part takes at least so many seconds, and so long that the stage's busy slots start at most so many a second.
 /// Other queries need the coordinator too, and can use the slots that a stage leaves idle.
 const SHORTEST_PART: f64 = 0.03;
 const PARTS_A_SECOND: f64 = 24_000.0;
@@ -291,7 +291,8 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         let outlook = own.filter(|_| holders.len() > 1).and_then(|&it| self.outlook(it));
         let (takes, left) = (outlook.map_or(0.0, |it| weight * it.pace), self.time_left());
         let crowd = 1.0 + cx.shares.count() as f64 / QUERIES_THAT_HALVE_THE_RATE;
-        let shortest = (f64::from(cx.workers.slots()) * crowd / PARTS_A_SECOND).max(SHORTEST_PART);
+        let busy = (locality.running + entry.backlog()).min(cx.workers.slots() as usize) as f64;
+        let shortest = (busy * crowd / PARTS_A_SECOND).max(SHORTEST_PART);
         let ways = if takes > left { takes / shortest.max(left / 2.0) } else { 1.0 };
         (ways as usize).clamp(1, MOST_WAYS_FOR_THE_END)
     }
