@@ -7,7 +7,7 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
-use pivotwell_protocol::SortBoundary;
+use pivotwell_protocol::{AttemptId, SortBoundary};
 
 use super::packer::Packer;
 
@@ -18,6 +18,8 @@ const MAX_SAMPLES: usize = 64;
 const SAMPLE_BYTES: usize = 1 << 10;
 /// The samples of all runs are not reserved, so neighbours are merged when there are so many.
 const MOST_HELD_SAMPLES: usize = 64 * MAX_SAMPLES;
+/// Its multiples have fractions that are spread evenly, however many are taken.
+const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 
 #[derive(Debug)]
 pub(super) struct KeyOrder {
@@ -60,8 +62,9 @@ impl KeyOrder {
         }
         let order: Vec<u32> = order.into_iter().map(|(_, row)| row).collect();
         for rows in order.chunks(order.len().div_ceil(MAX_SAMPLES).max(1)) {
-            samples.push(key(rows[rows.len() / 2]), rows.len());
+            samples.push(key(rows[(samples.phase * rows.len() as f64) as usize]), rows.len());
         }
+        samples.phase = (samples.phase + GOLDEN_RATIO).fract();
         Ok(order)
     }
 
@@ -90,29 +93,40 @@ fn prefix(key: &[u8]) -> [u32; 3] {
 
 /// Keys from every run, each with the number of rows that it stands for.
 #[derive(Default)]
-pub(super) struct Samples(Vec<(SortBoundary, usize)>);
+pub(super) struct Samples {
+    keys: Vec<(SortBoundary, usize)>,
+    /// Where the next sample lies among the rows that it stands for, from 0 to 1. It differs between runs and
+    /// between outputs. Those often have like keys, and would all report the same few places among them.
+    phase: f64,
+}
 
 impl Samples {
+    pub fn of(attempt: AttemptId) -> Self {
+        Self { keys: Vec::new(), phase: (0.5 + f64::from(attempt.0) * GOLDEN_RATIO).fract() }
+    }
+
     fn push(&mut self, key: &[u8], stands_for: usize) {
-        if self.0.len() == MOST_HELD_SAMPLES {
-            self.0.sort_unstable();
+        if self.keys.len() == MOST_HELD_SAMPLES {
+            self.keys.sort_unstable();
             let merged = |[first, second]: &[(SortBoundary, usize); 2]| {
                 (if first.1 > second.1 { &first.0 } else { &second.0 }.clone(), first.1 + second.1)
             };
-            self.0 = self.0.as_chunks().0.iter().map(merged).collect();
+            self.keys = self.keys.as_chunks().0.iter().map(merged).collect();
         }
-        self.0.push((SortBoundary(key[..key.len().min(SAMPLE_BYTES)].to_vec()), stands_for));
+        self.keys.push((SortBoundary(key[..key.len().min(SAMPLE_BYTES)].to_vec()), stands_for));
     }
 
     /// The keys of evenly spaced rows of the whole output, in order.
     pub fn finish(mut self) -> Vec<SortBoundary> {
-        self.0.sort_unstable();
-        let rows: usize = self.0.iter().map(|(_, rows)| rows).sum();
+        self.keys.sort_unstable();
+        let rows: usize = self.keys.iter().map(|(_, rows)| rows).sum();
         let count = MAX_SAMPLES.min(rows);
         let (mut chosen, mut passed) = (Vec::with_capacity(count), 0);
-        for (key, stands_for) in self.0 {
+        for (key, stands_for) in self.keys {
             passed += stands_for;
-            while chosen.len() < count && (2 * chosen.len() + 1) * rows < 2 * count * passed {
+            while chosen.len() < count
+                && (chosen.len() as f64 + self.phase) * (rows as f64) < (count * passed) as f64
+            {
                 chosen.push(key.clone());
             }
         }

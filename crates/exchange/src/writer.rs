@@ -128,7 +128,7 @@ impl OutputStore {
                 (Arrangement::Hashed { keys, prefixes: Vec::new(), sizes }, Vec::new())
             }
             Layout::Sorted(keys) => {
-                (Arrangement::Sorted(Samples::default()), store_keys(keys, input, &mut columns)?)
+                (Arrangement::Sorted(Samples::of(attempt)), store_keys(keys, input, &mut columns)?)
             }
             Layout::Result => (Arrangement::AsWritten, Vec::new()),
             Layout::Discarded => (Arrangement::Discarded, Vec::new()),

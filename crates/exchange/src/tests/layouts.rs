@@ -291,3 +291,14 @@ fn many_tiny_outputs_take_one_request_a_holder_and_come_in_full_batches() {
     assert!(sorted(batches.iter().flat_map(ids).collect()) == all(0..20_000));
     assert_eq!(cluster.network.requests.lock().len(), 39, "not itself, nor the empty holder");
 }
+
+#[test]
+fn outputs_with_like_keys_sample_different_places_among_them() {
+    let (mut cluster, rows) = (Cluster::new(1, IN_MEMORY), shipments(0..6400));
+    let key = SortKey { column: ColumnId(0), descending: false, nulls_first: false };
+    let sink = sink(0..3, Layout::Sorted(vec![key]));
+    let samples = (0..20).flat_map(|_| cluster.write(0, &sink, &rows).samples);
+    let id = |it: SortBoundary| u32::from_be_bytes(*it.0.last_chunk().unwrap());
+    let ids = sorted(samples.map(|it| id(it).into()).collect());
+    assert!(ids.windows(2).all(|pair| pair[1] - pair[0] <= 10), "{ids:?}");
+}
