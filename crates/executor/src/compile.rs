@@ -42,6 +42,7 @@ use pivotwell_operators::join::{
     BuildSide, Chain, Granter, JoinExec, JoinTable, MultiwayExec, Searcher,
 };
 use pivotwell_operators::kernels;
+use pivotwell_operators::narrow_form::widened;
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{
     Aggregate, Algorithm, Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, FileRows, Join,
@@ -170,7 +171,8 @@ impl Compiler<'_> {
         let Self { task, task_env, progress, first_step, .. } = *self;
         let source = self.source()?;
         let schema = source.schema();
-        let mut plan = ProjectExec::rename(source, schema)?.counting(&progress.source).into_plan();
+        let mut plan =
+            ProjectExec::rename(source, schema)?.counting(&progress.source).into_narrow_plan()?;
         plan = metered(&progress.meter, first_step + StepPositions::SOURCE, plan);
         let program = &task_env.program;
         let mut steps = task.fragment.steps.iter().enumerate().peekable();
@@ -305,7 +307,7 @@ impl Compiler<'_> {
             fields,
             scanned: self.progress.scanned.clone(),
         })?
-        .into_plan())
+        .into_narrow_plan())
     }
 
     /// The joins from the step at `first` on, if they may take any order and one could matter.
@@ -386,11 +388,12 @@ impl Compiler<'_> {
             None => None,
         };
         let exec = JoinExec::try_new(join, probe, build, residual, marks)?.searching(searcher)?;
+        let exec = exec.yielding_narrow()?;
         self.progress.watch(exec.counters());
-        match &join.build.in_place {
-            Some(in_place) => self.in_place(join, in_place, exec),
-            None => Ok(exec.into_plan()),
-        }
+        Ok(widened(match &join.build.in_place {
+            Some(in_place) => self.in_place(join, in_place, exec)?,
+            None => exec.into_plan(),
+        }))
     }
 }
 
@@ -446,7 +449,7 @@ fn columns_of(schema: &Schema) -> Result<Vec<ColumnId>> {
 fn select(program: &Program, input: Plan, columns: &[ColumnId]) -> Result<Plan> {
     let schema = input.schema();
     let values = columns.iter().map(|&id| column(&schema, id)).collect::<Result<_>>()?;
-    Ok(ProjectExec::try_new(input, values, program.schema(columns)?)?.into_plan())
+    ProjectExec::try_new(input, values, program.schema(columns)?)?.into_narrow_plan()
 }
 
 /// All of `input`'s columns, by position, as these.

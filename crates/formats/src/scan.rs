@@ -49,7 +49,6 @@ mod rules;
 mod snappy;
 mod splitter;
 mod staged;
-mod stored_form;
 mod table_sample;
 #[cfg(test)]
 mod tests;
@@ -95,8 +94,9 @@ pub use self::rules::Rules;
 use self::staged::StagedScan;
 use self::text::Text;
 use crate::csv::RowDecoder;
+use pivotwell_operators::narrow_form::widened;
 use pivotwell_operators::runtime_filter::KeyFilter;
-use pivotwell_runtime::exec::{Batches, Exec};
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::pace::Pace;
 
@@ -143,12 +143,18 @@ pub enum Source {
 pub struct ScanExec {
     scan: Arc<Scan>,
     schema: SchemaRef,
+    yields_narrow: bool,
 }
 
 impl ScanExec {
     pub fn try_new(scan: Scan) -> Result<Self> {
         let schema = Arc::new(scan.fields.project(&scan.output)?);
-        Ok(Self { scan: Arc::new(scan), schema })
+        Ok(Self { scan: Arc::new(scan), schema, yields_narrow: false })
+    }
+
+    /// A plan that leaves its columns narrow for a step that can take them so.
+    pub fn into_narrow_plan(self) -> Plan {
+        widened(Self { yields_narrow: true, ..self }.into_plan())
     }
 }
 
@@ -158,7 +164,7 @@ impl Exec for ScanExec {
     }
 
     fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
-        Ok(Cursor::new(self.scan.clone(), self.schema(), &context)?.batches().boxed())
+        Ok(Cursor::new(self, &context)?.batches().boxed())
     }
 }
 
@@ -172,6 +178,7 @@ impl fmt::Display for ScanExec {
 struct Shape {
     scan: Arc<Scan>,
     output: SchemaRef,
+    yields_narrow: bool,
     most_batch_rows: usize,
     pool_bytes: usize,
     disk: Arc<DiskManager>,
@@ -203,7 +210,8 @@ enum Input {
 }
 
 impl Cursor {
-    fn new(scan: Arc<Scan>, output: SchemaRef, context: &TaskContext) -> Result<Self> {
+    fn new(exec: &ScanExec, context: &TaskContext) -> Result<Self> {
+        let scan = exec.scan.clone();
         let mut key_tests = Vec::new();
         let mut conditions = scan.filters.clone();
         for (field, filter) in &scan.runtime_filters {
@@ -255,7 +263,8 @@ impl Cursor {
             decoder: None,
             shape: Shape {
                 scan,
-                output,
+                output: exec.schema(),
+                yields_narrow: exec.yields_narrow,
                 most_batch_rows: batch_rows,
                 pool_bytes,
                 disk: context.runtime_env().disk_manager.clone(),

@@ -10,8 +10,9 @@
 //! So it never spills, and never fails for want of memory. A partial aggregate whose rows seldom
 //! share a group passes them on as they are, and tries again further on.
 
-mod count;
+mod coded_keys;
 mod digit;
+mod few_groups;
 mod groups;
 mod key_column;
 mod payoff;
@@ -24,7 +25,7 @@ mod tests;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -32,18 +33,26 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateMode, PhysicalGroupBy, aggregate_expressions,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use self::coded_keys::CodedKeys;
 pub(crate) use self::groups::Groups;
 pub(crate) use self::payoff::Payoff;
 use self::sets::SetsExec;
 use crate::handover::{Handover, feed, in_batches};
+use crate::kernels::{evaluate_narrow, mark_wide_columns, may_be_narrow};
+use crate::narrow_form::{codes, decode, narrow_rows, widen, widen_all, widen_some};
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::lanes::are_few;
+use pivotwell_runtime::narrow::Narrow;
+
+/// The accumulators of these functions take the digits of decimals as integers too.
+const TAKE_DIGITS: [&str; 3] = ["sum", "avg", "avg_numeric"];
 
 /// A plan with the rows of `general`.
 pub fn accelerated(general: AggregateExec) -> Result<Plan> {
@@ -66,7 +75,12 @@ pub fn accelerated(general: AggregateExec) -> Result<Plan> {
         return Ok(SetsExec::try_new(general, types)?.into_plan());
     }
     let arguments = aggregate_expressions(general.aggr_expr(), general.mode(), types.len())?;
-    let shape = Shape { general, types, arguments, handover: Handover::default() };
+    let mut is_wide = vec![false; input.fields().len()];
+    let read = keys.expr().iter().map(|key| &key.0).chain(arguments.iter().flatten());
+    for expr in read.chain(general.filter_expr().iter().flatten()) {
+        mark_wide_columns(expr, &mut is_wide)?;
+    }
+    let shape = Shape { general, types, arguments, is_wide, handover: Handover::default() };
     Ok(GroupExec(Arc::new(shape)).into_plan())
 }
 
@@ -77,6 +91,8 @@ struct Shape {
     types: Vec<DataType>,
     /// For each call, its arguments or its states.
     arguments: Vec<Vec<Arc<dyn PhysicalExpr>>>,
+    /// By column of the input, whether an expression needs it wide.
+    is_wide: Vec<bool>,
     handover: Handover,
 }
 
@@ -93,7 +109,8 @@ impl Exec for GroupExec {
         let calls = self.0.general.aggr_expr().iter();
         let consumer = MemoryConsumer::new("an aggregate's groups").with_can_spill(true);
         let grouping = Grouping {
-            input: self.0.general.input().execute(0, context.clone())?,
+            input: narrow_rows(self.0.general.input()).execute(0, context.clone())?,
+            coded_keys: CodedKeys::default(),
             groups: Groups::new(&self.0.types).unwrap_or_default(),
             accumulators: calls.map(|it| it.create_groups_accumulator()).collect::<Result<_>>()?,
             reservation: consumer.register(context.memory_pool()),
@@ -121,15 +138,59 @@ impl Shape {
         *self.general.mode()
     }
 
+    /// They may be narrow.
     fn keys(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        self.general.group_expr().expr().iter().map(|key| values(&key.0, batch)).collect()
+        self.general.group_expr().expr().iter().map(|key| evaluate_narrow(&key.0, batch)).collect()
     }
 
-    fn call(&self, at: usize, rows: &RecordBatch) -> Result<(Vec<ArrayRef>, Option<BooleanArray>)> {
-        let arguments = self.arguments[at].iter().map(|it| values(it, rows));
+    /// The arguments of a call, in forms that its accumulator takes.
+    fn arguments(&self, at: usize, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let (function, input) = (self.function(at), self.general.input().schema());
+        let takes_digits = self.mode() != AggregateMode::Final && TAKE_DIGITS.contains(&function);
+        let argument = |expr: &Arc<dyn PhysicalExpr>| {
+            let values = evaluate_narrow(expr, rows)?;
+            if !may_be_narrow(expr) {
+                return Ok(values);
+            }
+            let own = expr.data_type(&input)?;
+            Ok(match (codes(&values, &own), takes_digits && own.is_decimal()) {
+                (_, false) => widen(&values, &own)?,
+                (None, true) => values,
+                (Some(coded), true) => match Narrow::of_array(coded) {
+                    Some(it) => {
+                        Arc::new(Int64Array::new(it.values.into(), values.nulls().cloned()))
+                    }
+                    None => decode(coded)?,
+                },
+            })
+        };
+        self.arguments[at].iter().map(argument).collect()
+    }
+
+    fn filter(&self, at: usize, rows: &RecordBatch) -> Result<Option<BooleanArray>> {
         let filter = self.general.filter_expr()[at].as_ref().map(|it| values(it, rows));
-        let filter = filter.transpose()?.map(|passing| passing.as_boolean().clone());
-        Ok((arguments.collect::<Result<_>>()?, filter))
+        Ok(filter.transpose()?.map(|passing| passing.as_boolean().clone()))
+    }
+
+    fn function(&self, at: usize) -> &str {
+        self.general.aggr_expr()[at].fun().name()
+    }
+
+    /// The state of a `count` for each of few groups.
+    fn count(
+        &self,
+        at: usize,
+        rows: &RecordBatch,
+        groups: &[usize],
+        count: usize,
+    ) -> Result<ArrayRef> {
+        let may_be_null = |it: &&Arc<dyn PhysicalExpr>| {
+            it.downcast_ref::<Literal>().is_none_or(|constant| constant.value().is_null())
+        };
+        let values =
+            self.arguments[at].iter().filter(may_be_null).map(|it| evaluate_narrow(it, rows));
+        let values = values.collect::<Result<Vec<_>>>()?;
+        Ok(few_groups::counts(&values, self.filter(at, rows)?.as_ref(), groups, count))
     }
 
     fn general(&self, mode: AggregateMode, input: Plan) -> Result<Plan> {
@@ -162,6 +223,7 @@ struct Grouping {
     context: Arc<TaskContext>,
     input: SendableRecordBatchStream,
     groups: Groups,
+    coded_keys: CodedKeys,
     accumulators: Vec<Box<dyn GroupsAccumulator>>,
     reservation: MemoryReservation,
     /// Those that are in the groups.
@@ -175,11 +237,12 @@ impl Grouping {
         let (mode, schema) = (self.shape.mode(), self.shape.general.schema());
         let mut found = Vec::new();
         while let Some(batch) = self.input.try_next().await? {
+            let batch = widen_some(batch, &self.input.schema(), |at| self.shape.is_wide[at])?;
             let keys = self.shape.keys(&batch)?;
             if self.payoff.rests(batch.num_rows()) {
                 return Ok((stream::iter([self.ungrouped(keys, &batch)]).boxed(), Some(self)));
             }
-            if !self.groups.find(&keys, batch.num_rows(), &mut found)? {
+            if !self.coded_keys.find(&mut self.groups, &keys, &self.shape.types, &mut found)? {
                 return Ok((self.hand_over(Some(batch))?, None));
             }
             self.accumulate(&batch, &found)?;
@@ -197,30 +260,46 @@ impl Grouping {
 
     fn accumulate(&mut self, batch: &RecordBatch, found: &[usize]) -> Result<()> {
         self.rows += batch.num_rows();
-        let count = self.groups.len();
+        let (shape, count) = (&self.shape, self.groups.len());
+        let has_few = are_few(count, found.len());
         for (at, accumulator) in self.accumulators.iter_mut().enumerate() {
-            let (values, filter) = self.shape.call(at, batch)?;
-            let counts = self.shape.general.aggr_expr()[at].fun().name() == "count";
-            match self.shape.mode() {
-                AggregateMode::Final => accumulator.merge_batch(&values, found, count)?,
-                _ if counts && are_few(count, found.len()) => {
-                    let state = count::by_group(&values, filter.as_ref(), found, count);
-                    accumulator.merge_batch(&[state], &Vec::from_iter(0..count), count)?
-                }
-                _ => accumulator.update_batch(&values, found, filter.as_ref(), count)?,
+            if shape.mode() == AggregateMode::Final {
+                accumulator.merge_batch(&shape.arguments(at, batch)?, found, count)?;
+                continue;
             }
+            let state = if has_few && shape.function(at) == "count" {
+                shape.count(at, batch, found, count)?
+            } else {
+                let (values, filter) = (shape.arguments(at, batch)?, shape.filter(at, batch)?);
+                let state = match shape.function(at) {
+                    _ if !has_few || filter.is_some() => None,
+                    "max" => few_groups::extremes::<true>(&values[0], found, count),
+                    "min" => few_groups::extremes::<false>(&values[0], found, count),
+                    _ => None,
+                };
+                let Some(state) = state else {
+                    accumulator.update_batch(&values, found, filter.as_ref(), count)?;
+                    continue;
+                };
+                state
+            };
+            accumulator.merge_batch(&[state], &Vec::from_iter(0..count), count)?;
         }
         Ok(())
     }
 
     /// What it holds, and room to grow or to be given out.
     fn bytes_needed(&self) -> usize {
-        self.groups.bytes_needed() + 2 * self.accumulators.iter().map(|it| it.size()).sum::<usize>()
+        let states: usize = self.accumulators.iter().map(|it| it.size()).sum();
+        self.groups.bytes_needed() + self.coded_keys.bytes() + 2 * states
     }
 
-    fn ungrouped(&self, mut columns: Vec<ArrayRef>, batch: &RecordBatch) -> Result<RecordBatch> {
+    fn ungrouped(&self, keys: Vec<ArrayRef>, batch: &RecordBatch) -> Result<RecordBatch> {
+        let keys = keys.iter().zip(&self.shape.types).map(|(key, own)| widen(key, own));
+        let mut columns = keys.collect::<Result<Vec<_>, _>>()?;
         for (at, accumulator) in self.accumulators.iter().enumerate() {
-            let (values, filter) = self.shape.call(at, batch)?;
+            let (values, filter) =
+                (self.shape.arguments(at, batch)?, self.shape.filter(at, batch)?);
             columns.extend(accumulator.convert_to_state(&values, filter.as_ref())?);
         }
         Ok(RecordBatch::try_new(self.shape.general.schema(), columns)?)
@@ -228,6 +307,7 @@ impl Grouping {
 
     /// Gives out every group, with its states or its results.
     fn drain(&mut self, schema: &SchemaRef, as_states: bool) -> Result<Batches> {
+        self.coded_keys = CodedKeys::default();
         if std::mem::take(&mut self.rows) == 0 {
             return Ok(stream::empty().boxed());
         }
@@ -252,7 +332,8 @@ impl Grouping {
             _ => shape.general(AggregateMode::Partial, shape.general.input().clone())?.schema(),
         };
         let held = self.drain(&states, true)?;
-        let rest = stream::iter(unread.map(Ok)).chain(self.input).boxed();
+        let (rest, wide) = (stream::iter(unread.map(Ok)).chain(self.input), read.clone());
+        let rest = rest.map(move |batch| Ok(widen_all(batch?, &wide)?)).boxed();
         let partial = |rest| shape.general(AggregateMode::Partial, feed(read.clone(), rest));
         let rest = match shape.mode() {
             AggregateMode::Final => rest,

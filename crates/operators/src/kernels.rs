@@ -14,19 +14,20 @@ mod text_parts;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
-use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, LikeExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, LikeExpr, Literal};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use pivotwell_visit::TreeNode;
 
-pub use self::decimals::widen;
+pub(crate) use self::decimals::widen_digits;
 pub use self::logic::never_fails;
 pub use self::moments::micros_a_tick;
 use self::text_parts::Part;
+use crate::narrow_form::widen;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
@@ -72,6 +73,40 @@ pub fn with_stock_casts(expr: Expr) -> Result<Expr> {
     Ok(rewritten?.data)
 }
 
+/// Marks the columns that must be wide for [`evaluate_narrow`] to be given `expr`.
+pub fn mark_wide_columns(expr: &Expr, is_wide: &mut [bool]) -> Result<()> {
+    if expr.is::<Column>() {
+        return Ok(());
+    }
+    expr.apply(|part| {
+        if let Some(KernelExpr { kernel: Kernel::Widen, operands, .. }) = part.downcast_ref()
+            && operands[0].is::<Column>()
+        {
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        part.downcast_ref::<Column>().into_iter().for_each(|it| is_wide[it.index()] = true);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(())
+}
+
+/// Whether [`evaluate_narrow`] may leave the values of `expr` narrow.
+pub fn may_be_narrow(expr: &Expr) -> bool {
+    expr.is::<Column>()
+        || matches!(expr.downcast_ref(), Some(KernelExpr { kernel: Kernel::Arithmetic(_), .. }))
+}
+
+/// The values of `expr`, which may be [narrow](crate::narrow_form).
+pub fn evaluate_narrow(expr: &Expr, batch: &RecordBatch) -> Result<ArrayRef> {
+    if let Some(KernelExpr { kernel: Kernel::Arithmetic(op), operands, data_type }) =
+        expr.downcast_ref()
+        && let [left, right] = &operands[..]
+    {
+        return narrow_decimals::evaluate_narrow([left, right], *op, data_type, batch);
+    }
+    expr.evaluate(batch)?.into_array(batch.num_rows())
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct KernelExpr {
     kernel: Kernel,
@@ -83,7 +118,7 @@ struct KernelExpr {
 enum Kernel {
     /// Of decimals: a product, or a sum or difference of two with the same scale.
     Arithmetic(Operator),
-    /// Of an integer, to a decimal that has room for any.
+    /// Of an integer, to a decimal that has room for any. Or of a column of decimals, which may be narrow.
     Widen,
     /// A cast among dates and timestamps.
     Moment,
@@ -114,6 +149,10 @@ fn arithmetic(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
 
 fn widening(expr: &Expr, input: &Schema) -> Option<Expr> {
     use DataType::{Decimal128, Int32, Int64};
+    if expr.is::<Column>() {
+        let (operands, data_type) = (vec![expr.clone()], expr.data_type(input).ok()?);
+        return Some(Arc::new(KernelExpr { kernel: Kernel::Widen, operands, data_type }));
+    }
     let cast = expr.downcast_ref::<CastExpr>()?;
     let (operands, data_type) = (vec![cast.expr().clone()], cast.cast_type().clone());
     let types = (cast.expr().data_type(input).ok()?, &data_type);
@@ -180,7 +219,7 @@ impl PhysicalExpr for KernelExpr {
         let array = |value: &ColumnarValue| value.to_array(batch.num_rows());
         let result = match (&self.kernel, &values.collect::<Result<Vec<_>>>()?[..]) {
             (Kernel::Cut(part), [texts]) => part.of_each(&array(texts)?),
-            (Kernel::Widen, [integers]) => decimals::widen(&array(integers)?, &self.data_type),
+            (Kernel::Widen, [integers]) => widen(&array(integers)?, &self.data_type)?,
             (Kernel::Moment, [moments]) => moments::convert(&array(moments)?, &self.data_type)?,
             (Kernel::Like { pieces, negated }, [it]) => text::like(&array(it)?, pieces, *negated),
             (Kernel::PositionOf(wanted), [it]) => text::positions_of_constant(&array(it)?, wanted),

@@ -4,6 +4,7 @@ pub mod aggregate;
 pub mod handover;
 pub mod join;
 pub mod kernels;
+pub mod narrow_form;
 mod order_prefix;
 pub mod partition_sort;
 pub mod runtime_filter;

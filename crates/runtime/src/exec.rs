@@ -47,6 +47,11 @@ pub trait Exec: fmt::Display + Send + Sync + Sized + 'static {
     }
 }
 
+/// The operator of ours that `plan` is, if it is of this kind.
+pub fn downcast<E: Exec>(plan: &Plan) -> Option<&E> {
+    plan.downcast_ref::<Node<E>>().map(|node| &node.exec)
+}
+
 /// Rows that are in memory already. Whoever holds them has reserved it.
 #[derive(Clone)]
 pub struct HeldRows {

@@ -14,16 +14,28 @@ pub fn are_few(group_count: usize, rows: usize) -> bool {
 
 /// The lanes of each group. Sums wrap around, and no lane gets more than its share of `terms`.
 pub fn sum_by_group(terms: &[i64], groups: &[usize], group_count: usize) -> Vec<[i64; LANES]> {
+    fold_by_group(terms, groups, group_count, 0, i64::wrapping_add)
+}
+
+/// The same for any way to `add` a term to a lane.
+#[inline(always)]
+pub fn fold_by_group<T: Copy, Total: Copy>(
+    terms: &[T],
+    groups: &[usize],
+    group_count: usize,
+    empty: Total,
+    add: impl Fn(Total, T) -> Total,
+) -> Vec<[Total; LANES]> {
     assert!(group_count <= MOST_GROUPS && terms.len() == groups.len());
-    let mut sums = [[0_i64; LANES]; MOST_GROUPS];
-    let mut add = |terms: &[i64], groups: &[usize]| {
+    let mut totals = [[empty; LANES]; MOST_GROUPS];
+    let mut add = |terms: &[T], groups: &[usize]| {
         for (lane, (&term, &group)) in terms.iter().zip(groups).enumerate() {
-            let sum = &mut sums[group % MOST_GROUPS][lane];
-            *sum = sum.wrapping_add(term);
+            let total = &mut totals[group % MOST_GROUPS][lane];
+            *total = add(*total, term);
         }
     };
     let (terms, groups) = (terms.as_chunks::<LANES>(), groups.as_chunks::<LANES>());
     terms.0.iter().zip(groups.0).for_each(|(terms, groups)| add(terms, groups));
     add(terms.1, groups.1);
-    sums[..group_count].to_vec()
+    totals[..group_count].to_vec()
 }

@@ -1,7 +1,11 @@
 //! Copies integers into fewer bits, unless one of them would overflow, and back.
 
-use arrow::array::Array;
-use arrow::datatypes::ArrowNativeType;
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{
+    ArrowNativeType, DataType, Decimal128Type, Int32Type, Int64Type, UInt32Type,
+};
+
+use crate::gather::gather;
 
 /// Appends the values of a primitive `array`, each read as a signed integer of its width.
 /// Returns false, and appends none, if `cut` would change one of them or they are over 128 bits wide.
@@ -55,6 +59,24 @@ pub struct Narrow {
 impl Narrow {
     pub fn new(values: Vec<i64>) -> Self {
         Self { bits: bits_of(&values), values }
+    }
+
+    /// The integers, or the digits of the decimals, in `array`, which may be coded. `None` if it has
+    /// neither, or one does not fit.
+    pub fn of_array(array: &dyn Array) -> Option<Self> {
+        Some(match array.data_type() {
+            DataType::Int32 => {
+                let short = array.as_primitive::<Int32Type>().values();
+                Self::new(short.iter().map(|&value| value.into()).collect())
+            }
+            DataType::Int64 => Self::new(array.as_primitive::<Int64Type>().values().to_vec()),
+            DataType::Decimal128(..) => Self::of(array.as_primitive::<Decimal128Type>().values())?,
+            _ => {
+                let coded = array.as_dictionary_opt::<UInt32Type>()?;
+                let entries = Self::of_array(coded.values()).filter(|it| !it.values.is_empty())?;
+                Self { values: gather(&entries.values, coded.keys().values(), |it| it), ..entries }
+            }
+        })
     }
 
     /// `None` if one of the values does not fit.

@@ -7,7 +7,7 @@ use datafusion::arrow::array::{
 };
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, DecimalType, Int64Type, UInt64Type,
+    ArrowPrimitiveType, DataType, Decimal128Type, DecimalType, Int32Type, Int64Type, UInt64Type,
 };
 use datafusion::common::Result;
 use num_bigint::BigInt;
@@ -126,6 +126,12 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
         let term = |group, value: i128| {
             if RETRACT { (group, value.wrapping_neg(), u64::MAX, 0) } else { (group, value, 1, 0) }
         };
+        // The digits of decimals may come as integers.
+        if let Some(short) = values[0].as_primitive_opt::<Int32Type>() {
+            let short: &[i32] = short.values();
+            let terms = rows.map(|(row, group)| term(group, short[row].into()));
+            return add_all::<_, false>(totals, terms);
+        }
         if let Some(integers) = values[0].as_primitive_opt::<Int64Type>() {
             let integers: &[i64] = integers.values();
             return add_all::<_, false>(
@@ -144,11 +150,8 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
         groups: &[usize],
     ) -> Result<bool> {
         let counted = counted.map(NullBuffer::new);
-        let narrow = match values[0].as_primitive_opt::<Int64Type>() {
-            _ if counted.as_ref().is_some_and(|it| it.null_count() > it.len() / 2) => None,
-            Some(integers) => Some(Narrow::new(integers.values().to_vec())),
-            None => Narrow::of(values[0].as_primitive::<Decimal128Type>().values()),
-        };
+        let are_most_counted = counted.as_ref().is_none_or(|it| it.null_count() <= it.len() / 2);
+        let narrow = are_most_counted.then(|| Narrow::of_array(&values[0])).flatten();
         let Some(Narrow { values: mut terms, bits: ..=WIDEST_IN_A_LANE }) = narrow else {
             return Ok(false);
         };

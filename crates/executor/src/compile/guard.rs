@@ -7,6 +7,7 @@
 //! of no use: the guard fails with the count that would fit, and the worker starts again with it.
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -14,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_dialect::size;
 use pivotwell_exchange::compact_bytes;
 use pivotwell_operators::join::compact;
+use pivotwell_operators::narrow_form::{in_any_form, saved_row_bytes};
 use pivotwell_protocol::{Operator, Step};
 use pivotwell_runtime::exec::Exec;
 
@@ -47,7 +49,22 @@ pub(super) fn before(next: Option<&Step>, input: Plan) -> Plan {
         Some(Step::Apply(Operator::Sort { .. } | Operator::Window(_))) => Use::Keeps,
         Some(Step::Apply(_)) => Use::Regroups,
     };
-    guard(usage, input)
+    match next {
+        Some(Step::Join(_) | Step::Apply(Operator::Project(_) | Operator::PartialAggregate(_))) => {
+            in_any_form(input, |input| guard(usage, input))
+        }
+        _ => guard(usage, input),
+    }
+}
+
+/// For the build side of a join in place.
+pub(super) fn before_join(input: Plan) -> Plan {
+    in_any_form(input, |input| guard(Use::Passes, input))
+}
+
+/// The bytes that a batch of `schema` has once it is wide.
+pub(super) fn wide_bytes(batch: &RecordBatch, schema: &Schema) -> usize {
+    compact_bytes(batch) + batch.num_rows() * saved_row_bytes(batch, schema)
 }
 
 /// For a sort that is no step of its own.
@@ -99,7 +116,7 @@ impl Guard {
                 },
             };
             let rows = batch.num_rows();
-            let bytes = (rows <= self.batch_rows).then(|| compact_bytes(&batch));
+            let bytes = (rows <= self.batch_rows).then(|| wide_bytes(&batch, &self.input.schema()));
             match bytes {
                 Some(bytes) if rows <= 1 || bytes <= size::batch_limit() => {
                     return self.admit(batch, bytes).map(Some);

@@ -58,7 +58,7 @@ impl Compiler<'_> {
                 plan = guard::before(Some(&Step::Apply(step.clone())), plan);
                 plan = operator::apply(program, step, plan, *batch_rows, *frugal)?;
             }
-            select(program, guard::before(None, plan), &columns)
+            select(program, guard::before_join(plan), &columns)
         };
         let exec = InPlaceJoinExec {
             key: position(&exec.inputs()[0].schema(), probe_key)?,

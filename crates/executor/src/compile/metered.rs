@@ -8,12 +8,13 @@ use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use futures::{Stream, StreamExt, ready};
-use pivotwell_exchange::compact_bytes;
+use pivotwell_operators::narrow_form::in_any_form;
 use pivotwell_protocol::{Bytes, Rows, Size};
 use pivotwell_runtime::exec::Exec;
 use pivotwell_runtime::meter::Meter;
 
 use super::Plan;
+use super::guard::wide_bytes;
 use super::stream::StreamExec;
 
 /// Measuring a batch of texts visits every row, so only one batch in this many is measured.
@@ -21,11 +22,11 @@ const BATCHES_A_MEASURE: u64 = 32;
 
 pub(super) fn metered(meter: &Arc<Meter>, step: usize, input: Plan) -> Plan {
     let meter = meter.clone();
-    let exec = StreamExec::new("MeterExec", input, move |input, _| {
+    let measure = move |input, _| {
         let (batches, measured) = Default::default();
         Metered { input: Some(input), meter: meter.clone(), step, batches, measured }.boxed()
-    });
-    exec.into_plan()
+    };
+    in_any_form(input, |input| StreamExec::new("MeterExec", input, measure).into_plan())
 }
 
 struct Metered {
@@ -41,8 +42,10 @@ struct Metered {
 impl Metered {
     fn measure(&mut self, batch: &RecordBatch) {
         let rows = Rows(batch.num_rows() as u64);
-        if self.batches.is_multiple_of(BATCHES_A_MEASURE) {
-            self.measured += Size { rows, bytes: Bytes(compact_bytes(batch) as u64) };
+        if let Some(input) = &self.input
+            && self.batches.is_multiple_of(BATCHES_A_MEASURE)
+        {
+            self.measured += Size { rows, bytes: Bytes(wide_bytes(batch, &input.schema()) as u64) };
         }
         self.batches += 1;
         let row_bytes = self.measured.bytes.0 as f64 / self.measured.rows.0 as f64;

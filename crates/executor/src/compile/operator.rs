@@ -70,7 +70,7 @@ pub(super) fn project(
         Value::Number(number) => Ok(lit(number)),
     });
     let output = program.schema(&columns.iter().map(|column| column.0).collect_vec())?;
-    Ok(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?.into_plan())
+    ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?.into_narrow_plan()
 }
 
 pub(super) fn sort(

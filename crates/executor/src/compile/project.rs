@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExpr;
@@ -17,7 +17,9 @@ use datafusion::physical_expr::expressions::Column;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_dialect::size;
-use pivotwell_runtime::batch::{batch_of, cast_strictly};
+use pivotwell_operators::kernels::{evaluate_narrow, mark_wide_columns, may_be_narrow};
+use pivotwell_operators::narrow_form::{narrow_batch, narrow_rows, widen, widen_some, widened};
+use pivotwell_runtime::batch::cast_strictly;
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 
 #[derive(Clone)]
@@ -27,6 +29,15 @@ pub(super) struct ProjectExec {
     values: Arc<[Arc<dyn PhysicalExpr>]>,
     rows: Arc<AtomicU64>,
     schema: SchemaRef,
+    /// Set if its batches may be narrow.
+    forms: Option<Arc<Forms>>,
+}
+
+struct Forms {
+    /// By column of the input, whether an expression needs it wide.
+    is_wide: Vec<bool>,
+    /// Of each value, if it may be narrow.
+    types: Vec<Option<DataType>>,
 }
 
 impl ProjectExec {
@@ -38,7 +49,7 @@ impl ProjectExec {
         if values.len() != schema.fields().len() {
             return internal_err!("{} makes {} columns for {schema}", input.name(), values.len());
         }
-        Ok(Self { input, values: values.into(), rows: Arc::default(), schema })
+        Ok(Self { input, values: values.into(), rows: Arc::default(), schema, forms: None })
     }
 
     /// The input's columns in their order, under the fields of `schema`.
@@ -52,6 +63,17 @@ impl ProjectExec {
     /// Adds to `rows` as they come through.
     pub fn counting(self, rows: &Arc<AtomicU64>) -> Self {
         Self { rows: rows.clone(), ..self }
+    }
+
+    /// A plan that widens only the columns that its expressions need.
+    pub fn into_narrow_plan(self) -> Result<Plan> {
+        let input = self.input.schema();
+        let mut is_wide = vec![false; input.fields().len()];
+        self.values.iter().try_for_each(|value| mark_wide_columns(value, &mut is_wide))?;
+        let own_type = |it| may_be_narrow(it).then(|| it.data_type(&input)).transpose();
+        let types = self.values.iter().map(own_type).try_collect()?;
+        let forms = Some(Arc::new(Forms { is_wide, types }));
+        Ok(widened(Self { input: narrow_rows(&self.input).clone(), forms, ..self }.into_plan()))
     }
 
     /// The projection of `batch`, in several parts if a function finds its results too large for one.
@@ -73,13 +95,20 @@ impl ProjectExec {
 
     fn project(&self, batch: &RecordBatch) -> Result<RecordBatch> {
         let (schema, rows) = (self.schema(), batch.num_rows());
-        let columns = self.values.iter().zip(schema.fields()).map(|(value, field)| {
-            let column = value.evaluate(batch)?.into_array(rows)?;
-            Ok(cast_strictly(&column, field.data_type())?)
-        });
+        let is_wide = |at: usize| self.forms.as_ref().is_some_and(|forms| forms.is_wide[at]);
+        let batch = &widen_some(batch.clone(), &self.input.schema(), is_wide)?;
+        let columns =
+            self.values.iter().zip(schema.fields()).enumerate().map(|(at, (value, field))| {
+                let column = match self.forms.as_ref().and_then(|forms| forms.types[at].as_ref()) {
+                    Some(own) if own == field.data_type() => return evaluate_narrow(value, batch),
+                    Some(own) => widen(&evaluate_narrow(value, batch)?, own)?,
+                    None => value.evaluate(batch)?.into_array(rows)?,
+                };
+                Ok(cast_strictly(&column, field.data_type())?)
+            });
         let columns = columns.collect::<Result<_>>()?;
         self.rows.fetch_add(rows as u64, Ordering::Relaxed);
-        Ok(batch_of(schema, columns, rows)?)
+        Ok(narrow_batch(&schema, columns, rows)?)
     }
 }
 

@@ -7,9 +7,10 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 
+use super::Shape;
 use super::row_list::RowList;
-use super::stored_form::expand;
 use pivotwell_operators::join::Picker;
+use pivotwell_operators::narrow_form::{for_next_step, narrow_batch, widen};
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::bits::set_offsets;
 
@@ -70,6 +71,21 @@ impl<'a> Candidates<'a> {
         Ok(self.stored[field].insert(column).clone())
     }
 
+    /// The candidates as the scan yields them.
+    pub fn output(&mut self, shape: &Shape) -> Result<RecordBatch> {
+        let (fields, schema) = (&shape.scan.output, &shape.output);
+        if !shape.yields_narrow || self.rows.len() == 0 {
+            return self.batch(fields, schema);
+        }
+        let columns = fields.iter().zip(schema.fields()).map(|(&at, field)| {
+            match self.expanded[at].clone() {
+                Some(column) => Ok(column),
+                None => Ok(for_next_step(&self.stored(at)?, field.data_type())?),
+            }
+        });
+        Ok(narrow_batch(schema, columns.collect::<Result<_>>()?, self.rows.len())?)
+    }
+
     /// The candidates' values of `fields`, in the types of `schema`.
     pub fn batch(&mut self, fields: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
         if self.rows.len() == 0 {
@@ -78,7 +94,7 @@ impl<'a> Candidates<'a> {
         let columns = fields.iter().zip(schema.fields()).map(|(&at, field)| {
             let column = match self.expanded[at].take() {
                 Some(column) => column,
-                None => expand(&self.stored(at)?, field.data_type())?,
+                None => widen(&self.stored(at)?, field.data_type())?,
             };
             Ok(self.expanded[at].insert(column).clone())
         });

@@ -17,7 +17,7 @@ use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 
 use super::files::OpenFile;
 use super::integer_range::IntegerRange;
-use super::stored_form::{codes, expand};
+use pivotwell_operators::narrow_form::{codes, widen};
 
 pub(super) struct Claims {
     /// The least and the most value, in the file's own type.
@@ -85,7 +85,7 @@ fn outside(values: &ArrayRef, bounds: &[ArrayRef; 2]) -> Result<BooleanArray, Ar
     if let Some(inside) = range.and_then(|range| range.test(values)) {
         return Ok(BooleanArray::new(!&inside, values.nulls().cloned()));
     }
-    let values = expand(values, bounds[0].data_type())?;
+    let values = widen(values, bounds[0].data_type())?;
     match values.data_type() {
         DataType::Float16 => {
             let wide = |it| cast(it, &DataType::Float32);

@@ -1,5 +1,5 @@
 //! Decodes a file's columns into the types of the table's fields, or into their
-//! [stored form](super::stored_form).
+//! [narrow form](pivotwell_operators::narrow_form).
 
 use std::sync::Arc;
 
@@ -16,9 +16,9 @@ use super::flat::FlatColumn;
 use super::library_column::LibraryColumn;
 use super::prune::Wanted;
 use super::row_list::{RowList, UnreadRows};
-use super::stored_form::expand;
 use super::{Shape, infinity, julian, positions};
 use crate::pandas::check_is_no_period;
+use pivotwell_operators::narrow_form::widen;
 use pivotwell_runtime::batch::change_deeply;
 
 /// The scan's fields in one row group. Each is opened when it is first read, and is then read for
@@ -125,7 +125,7 @@ impl Columns {
                     && unproven.is_none();
                 match flat.data_type() == data_type && is_as_written {
                     true => column,
-                    false => as_meant(expand(&column, flat.data_type())?)?,
+                    false => as_meant(widen(&column, flat.data_type())?)?,
                 }
             }
         })

@@ -20,9 +20,9 @@ use pivotwell_visit::TreeNode;
 
 use super::candidates::Candidates;
 use super::integer_range::IntegerRange;
-use super::stored_form::codes;
 use super::verdicts::Verdicts;
 use pivotwell_operators::kernels::never_fails;
+use pivotwell_operators::narrow_form::codes;
 
 /// A dictionary lasts for many batches, so it is worth testing if it is up to this many times one.
 const DICTIONARY_IN_BATCHES: usize = 4;

@@ -1,7 +1,7 @@
 //! Decodes the commonest kind of column: not nested, and in plain, dictionary or delta pages.
 //!
 //! Unlike the library's decoder, which takes all other kinds, it leaves values in their
-//! [stored form](super::stored_form), and picks single rows out of a page without decoding the rest,
+//! [narrow form](pivotwell_operators::narrow_form), and picks single rows out of a page without decoding the rest,
 //! as far as the encoding allows. A page with no wanted row is not read, nor an unused dictionary.
 
 mod data_page;
@@ -28,7 +28,7 @@ use self::values::{Body, Picks, Plain, Values};
 use super::handle::Handle;
 use super::page_reader::{Header, Kind, Pages, damaged};
 use super::row_list::RowList;
-use super::stored_form::expand;
+use pivotwell_operators::narrow_form::widen;
 
 /// A dictionary of up to this many decimals is widened once, rather than its rows again and again.
 const SMALL_DICTIONARY: usize = 4096;
@@ -100,7 +100,7 @@ impl<R: ChunkReader + Clone> FlatColumn<R> {
             if page.is_coded() != is_coded {
                 let earlier = std::mem::replace(&mut values, Values::new(rest.len()));
                 if !earlier.present.is_empty() {
-                    parts.push(expand(&self.finish(earlier, is_coded)?, &self.data_type)?);
+                    parts.push(widen(&self.finish(earlier, is_coded)?, &self.data_type)?);
                 }
                 is_coded = !is_coded;
                 continue;
@@ -111,7 +111,7 @@ impl<R: ChunkReader + Clone> FlatColumn<R> {
         if parts.is_empty() {
             return Ok(last);
         }
-        parts.push(expand(&last, &self.data_type)?);
+        parts.push(widen(&last, &self.data_type)?);
         Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
     }
 
@@ -159,7 +159,7 @@ impl<R: ChunkReader + Clone> FlatColumn<R> {
         values.read(&mut Body::plain(bytes), &self.plain, Picks::Run { skip: 0, count })?;
         self.dictionary = values.finish_plain(&self.plain)?;
         if count <= SMALL_DICTIONARY {
-            self.dictionary = expand(&self.dictionary, &self.data_type)?;
+            self.dictionary = widen(&self.dictionary, &self.data_type)?;
         }
         Ok(())
     }

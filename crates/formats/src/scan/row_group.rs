@@ -79,7 +79,7 @@ impl RowGroupScan {
         let are_many = survivors.rows.len() * COALESCE_BELOW_ONE_IN >= filtered;
         if are_many && self.waiting.is_empty() {
             self.has_read_late = true;
-            return survivors.batch(&shape.scan.output, &shape.output).map(Progress::of);
+            return survivors.output(shape).map(Progress::of);
         }
         if survivors.rows.len() > 0 {
             self.held.push_batch(survivors.batch(&self.held_fields, &self.held.schema())?)?;
@@ -109,6 +109,6 @@ impl RowGroupScan {
             decoded[field] = Some(column.clone());
         }
         let mut decode = |field, rows: &RowList| self.columns.read(field, rows, file, shape);
-        Candidates::new(rows, decoded, &mut decode).batch(&shape.scan.output, &shape.output)
+        Candidates::new(rows, decoded, &mut decode).output(shape)
     }
 }

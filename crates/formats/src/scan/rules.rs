@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pivotwell_protocol::{Error, SqlState};
 use pivotwell_runtime::batch::cast_strictly;
 
-use super::stored_form::expand;
+use pivotwell_operators::narrow_form::widen;
 
 const REQUIRED: &str = "pivotwell:required";
 const LENGTH: &str = "pivotwell:length";
@@ -158,7 +158,7 @@ impl Rules {
             return Ok(Arc::new(ListArray::new(item, offsets, items, nulls)));
         }
         let most = self.length.unwrap_or(u32::MAX);
-        let texts = expand(&values, &DataType::Utf8View).map_err(Error::internal)?;
+        let texts = widen(&values, &DataType::Utf8View).map_err(Error::internal)?;
         let may_change = |it: &&StringViewArray| {
             self.is_padded || self.is_name || it.lengths().any(|n| n > most)
         };

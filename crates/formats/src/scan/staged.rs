@@ -21,8 +21,8 @@ use super::prune::Wanted;
 use super::row_filter::RowFilter;
 use super::row_group::Progress;
 use super::row_list::UnreadRows;
-use super::stored_form::expand;
 use pivotwell_operators::join::shed_strings;
+use pivotwell_operators::narrow_form::widen;
 use pivotwell_runtime::batch::{batch_of, change_deeply};
 use pivotwell_runtime::disk::SeekableSpill;
 
@@ -88,7 +88,7 @@ impl StagedScan {
     fn stage_a_batch(&mut self, mut own: Staging, file: &OpenFile, shape: &Shape) -> Result<()> {
         let rows = own.unread.take(shape.batch_rows);
         let values = own.columns.read(own.field, &rows, file, shape)?;
-        let values = expand(&values, own.schema.field(0).data_type())?;
+        let values = widen(&values, own.schema.field(0).data_type())?;
         // A view would take its whole page to disk with it.
         let values = change_deeply(&values, &|it| Ok::<_, ArrowError>(shed_strings(it, 1.1)))?;
         own.encoder.write(&batch_of(own.schema.clone(), vec![values], rows.len())?)?;

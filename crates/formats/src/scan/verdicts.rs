@@ -5,7 +5,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
 
-use super::stored_form::expand;
+use pivotwell_operators::narrow_form::widen;
 use pivotwell_runtime::bits::where_set;
 
 pub(super) struct Verdicts {
@@ -23,7 +23,7 @@ impl Verdicts {
         data_type: &DataType,
         test: impl Fn(ArrayRef) -> Result<BooleanBuffer>,
     ) -> Option<Self> {
-        let passing = test(expand(dictionary, data_type).ok()?).ok()?;
+        let passing = test(widen(dictionary, data_type).ok()?).ok()?;
         let of_null = test(new_null_array(data_type, 1)).ok()?.value(0);
         let count = passing.count_set_bits();
         let unanimous = (count == 0 || count == passing.len()).then_some(count > 0);

@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::narrow_form::random::in_random_forms;
 
 const KEYS: [&str; 8] = ["long", "tiny", "unsigned", "decimal", "text", "float", "flag", "bytes"];
 
@@ -84,6 +85,10 @@ async fn aggregated(
         );
         (plan, keys, filters) = (choose(general.unwrap()).unwrap(), keys.as_final(), vec![None; 2]);
     }
+    sorted_rows(plan, pool_bytes).await
+}
+
+async fn sorted_rows(plan: Plan, pool_bytes: usize) -> Vec<Vec<u8>> {
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(pool_bytes, 1.0).build_arc().unwrap();
     let context = Arc::new(TaskContext::default().with_runtime(runtime));
     let all = concat_batches(&plan.schema(), &collect(plan, context).await.unwrap()).unwrap();
@@ -118,6 +123,62 @@ async fn groups_are_datafusions_however_the_keys_spread() {
         let batches = if seed % 10 == 0 { vec![batches[0].slice(0, 0)] } else { batches };
         assert!(agrees(&batches, (&keys, &sets), 1 << 40).await, "seed {seed}");
     }
+}
+
+#[tokio::test]
+async fn narrow_batches_make_the_same_groups() {
+    use AggregateMode::{Partial, Single};
+    use datafusion::functions_aggregate::min_max::min_udaf;
+
+    for seed in 0..300 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let batches = random_batches(random, 600);
+        let (schema, key_count) = (batches[0].schema(), random.random_range(1..3));
+        let column = |name: &str| col(name, &schema).unwrap();
+        let keys = Vec::from_iter((0..key_count).map(|at| KEYS[(seed as usize + 3 * at) % 8]));
+        let keys =
+            PhysicalGroupBy::new_single(keys.iter().map(|&it| (column(it), it.into())).collect());
+        let calls = [
+            (count_udaf(), column("text")),
+            (count_udaf(), lit(1)),
+            (max_udaf(), column("long")),
+            (min_udaf(), column("long")),
+            (min_udaf(), column("decimal")),
+            (max_udaf(), column("text")),
+        ];
+        let calls = calls.map(|(function, argument)| {
+            let call = AggregateExprBuilder::new(function, vec![argument]).alias("call");
+            Arc::new(call.schema(schema.clone()).build().unwrap())
+        });
+        let mut filters = vec![None; calls.len()];
+        filters[5] = Some(is_not_null(column("tiny")).unwrap());
+        let general = |mode, input| {
+            let (keys, calls, filters) = (keys.clone(), calls.to_vec(), filters.clone());
+            AggregateExec::try_new(mode, keys, calls, filters, input, schema.clone()).unwrap()
+        };
+        let wide = feed(schema.clone(), stream::iter(batches.clone()).map(Ok).boxed());
+        let expected = sorted_rows(Arc::new(general(Single, wide)), 1 << 40).await;
+        let own =
+            general([Single, Partial][seed as usize / 8 % 2], in_random_forms(&batches, seed));
+        let plan = match *own.mode() {
+            Single => accelerated(own).unwrap(),
+            _ => {
+                let (like, states) = (own.clone(), accelerated(own).unwrap());
+                Arc::new(same_calls(&like, AggregateMode::Final, keys.as_final(), states).unwrap())
+            }
+        };
+        assert!(sorted_rows(plan, 1 << 40).await == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_group_whose_extreme_is_the_end_of_its_type_is_not_taken_for_empty() {
+    let greatest = |values: Vec<i64>| {
+        few_groups::extremes::<true>(&(Arc::new(Int64Array::from(values)) as _), &[0, 2, 0], 3)
+    };
+    let expected: ArrayRef = Arc::new(Int64Array::from(vec![Some(7), None, Some(-1)]));
+    assert_eq!(greatest(vec![-5, -1, 7]), Some(expected));
+    assert_eq!(greatest(vec![-5, i64::MIN, 7]), None);
 }
 
 #[tokio::test]

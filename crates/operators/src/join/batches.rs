@@ -9,10 +9,11 @@ use arrow::array::{
     Array, ArrayRef, GenericByteViewArray, OffsetSizeTrait, RecordBatch, new_empty_array,
 };
 use arrow::compute::concat;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::Result;
 
 use super::NO_ROW;
+use crate::narrow_form::{longest_entry, saved_row_bytes, widen_all};
 use pivotwell_runtime::batch::{batch_of, change_deeply};
 use pivotwell_runtime::views::{self, Views};
 
@@ -29,8 +30,9 @@ pub struct Measured {
 }
 
 impl Measured {
-    pub fn new(batch: RecordBatch) -> Self {
-        Self { widths: Widths::new(batch.columns(), 0), batch }
+    /// A narrow column counts as it will be in `schema`.
+    pub fn new(batch: RecordBatch, schema: &Schema) -> Self {
+        Self { widths: Widths::new(batch.columns(), saved_row_bytes(&batch, schema) as u32), batch }
     }
 }
 
@@ -85,7 +87,7 @@ fn widest_if_narrow(columns: &[ArrayRef]) -> Option<usize> {
                 varying += if buffers.is_empty() { 0 } else { views::measure(&views).1 };
             }
             other if other.is_primitive() || *other == DataType::Boolean => {}
-            _ => return None,
+            _ => varying += longest_entry(column.as_dictionary_opt()?),
         }
     }
     (varying <= NARROW_BYTES as usize).then_some(fixed + varying)
@@ -151,6 +153,7 @@ fn measure(array: &dyn Array, fixed: &mut u32, widths: &mut Vec<u32>) {
         DataType::Struct(_) => {
             array.as_struct().columns().iter().for_each(|field| measure(field, fixed, widths));
         }
+        _ if let Some(coded) = array.as_dictionary_opt() => *fixed += longest_entry(coded) as u32,
         _ => *fixed += (memory_of(array) / array.len().max(1)) as u32,
     }
 }
@@ -182,6 +185,10 @@ pub fn shed_strings(array: ArrayRef, slack: f64) -> ArrayRef {
 /// The same rows, copied wherever they kept much more than themselves alive.
 pub fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
     let compact = |column: &ArrayRef| {
+        // Its dictionary is shared with the batches around it.
+        if matches!(column.data_type(), DataType::Dictionary(..)) {
+            return Ok(column.clone());
+        }
         let column = shed_strings(column.clone(), 1.1);
         let data = column.to_data();
         let used = data.get_slice_memory_size()?;
@@ -204,6 +211,8 @@ pub fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
 pub struct Coalescer {
     max_rows: usize,
     max_bytes: usize,
+    /// Set if batches may be narrow. Those that are merged are widened to it.
+    schema: Option<SchemaRef>,
     held: Vec<RecordBatch>,
     rows: usize,
     bytes: usize,
@@ -212,7 +221,12 @@ pub struct Coalescer {
 impl Coalescer {
     /// A batch that it makes exceeds neither of these limits.
     pub fn new(max_rows: usize, max_bytes: usize) -> Self {
-        Self { max_rows, max_bytes, held: Vec::new(), rows: 0, bytes: 0 }
+        Self { max_rows, max_bytes, schema: None, held: Vec::new(), rows: 0, bytes: 0 }
+    }
+
+    /// Lets it take narrow batches of this schema.
+    pub(super) fn of_any_form(self, schema: SchemaRef) -> Self {
+        Self { schema: Some(schema), ..self }
     }
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<Option<RecordBatch>> {
@@ -222,7 +236,10 @@ impl Coalescer {
         if batch.num_rows() * 4 >= self.max_rows {
             return Ok(Some(batch));
         }
-        let batch = compact(&batch)?;
+        let batch = match &self.schema {
+            Some(schema) => compact(&widen_all(batch, schema)?)?,
+            None => compact(&batch)?,
+        };
         // Views can share a string, which whoever copies them will have to hold many times.
         let (fixed, widths) = measure_rows(batch.columns());
         let varying: usize = widths.iter().map(|&width| width as usize).sum();

@@ -21,12 +21,15 @@ use pivotwell_runtime::uuids;
 use pivotwell_runtime::views::Views;
 use pivotwell_runtime::words::Words;
 
-use super::batches::{Widths, memory_of};
+use super::batches::{Widths, memory_of, shed_strings};
 use super::key_forms::{KeyForm, WordCodes, as_uuids};
 use super::picker::Picker;
+use crate::narrow_form::{Coded, codes, widen};
 
 /// No narrow value takes more once it is gathered, apart from the bytes of a long text.
 const WIDENED_BYTES: usize = 16;
+/// A dictionary of more may have words that no row has, and that would crowd out those that come.
+const FEW_WORDS: usize = 200;
 const WIDENED_UUID_BYTES: usize = WIDENED_BYTES + uuids::TEXT_BYTES;
 
 pub struct BuildRows {
@@ -74,6 +77,18 @@ impl BuildRows {
 
     pub fn pick(&self, position: usize, picker: &Picker) -> Result<ArrayRef> {
         self.columns[position].pick(picker, self.schema.field(position).data_type())
+    }
+
+    /// The same in a [narrow form](crate::narrow_form), if it has one.
+    pub fn pick_narrow(&self, position: usize, picker: &Picker) -> Result<ArrayRef> {
+        let own = self.schema.field(position).data_type();
+        match &self.columns[position] {
+            Column { values, dictionary: Some(words) } => {
+                Ok(picker.pick_codes(values.as_primitive(), words))
+            }
+            Column { values, .. } if own.is_decimal() => picker.pick(values),
+            column => column.pick(picker, own),
+        }
     }
 
     /// Whether `array` is one of its own columns, and so is counted in [`Self::memory`].
@@ -142,17 +157,23 @@ impl BuildRowsBuilder {
         Self { schema, columns, chunk_rows: Vec::new() }
     }
 
-    pub fn push(&mut self, chunk: &RecordBatch) {
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// `chunk` may be [narrow](crate::narrow_form).
+    pub fn push(&mut self, chunk: &RecordBatch) -> Result<()> {
         if chunk.num_rows() == 0 {
             // Its codes would have no dictionary.
-            return;
+            return Ok(());
         }
         self.chunk_rows.push(chunk.num_rows());
-        for (column, array) in self.columns.iter_mut().zip(chunk.columns()) {
-            let narrow = if column.stays_wide { None } else { column.narrow(array) };
-            column.stays_wide = narrow.is_none();
-            column.pieces.push(narrow.unwrap_or_else(|| array.clone()));
+        let arrays = chunk.columns().iter().zip(self.schema.fields());
+        for (column, (array, field)) in self.columns.iter_mut().zip(arrays) {
+            let piece = column.piece(array, field.data_type())?;
+            column.pieces.push(piece);
         }
+        Ok(())
     }
 
     /// The chunks as they came, each made when it is asked for.
@@ -202,6 +223,36 @@ impl ColumnBuilder {
             Column { values, dictionary }
         };
         Ok(self.pieces.into_iter().map(piece).collect())
+    }
+
+    fn piece(&mut self, array: &ArrayRef, own: &DataType) -> Result<ArrayRef> {
+        let is_narrow = array.data_type() != own;
+        let array = match codes(array, own) {
+            Some(coded) if let Some(words) = self.recode(coded) => return Ok(words),
+            Some(_) => shed_strings(widen(array, own)?, 1.1),
+            None if is_narrow && !self.stays_wide => {
+                return Ok(self.narrow(array).unwrap_or_else(|| array.clone()));
+            }
+            None => widen(array, own)?,
+        };
+        let narrow = if self.stays_wide { None } else { self.narrow(&array) };
+        self.stays_wide = narrow.is_none();
+        Ok(narrow.unwrap_or(array))
+    }
+
+    /// The table's own codes for the rows, if the whole dictionary fits among its words.
+    fn recode(&mut self, coded: &Coded) -> Option<ArrayRef> {
+        let entries = coded.values();
+        let are_words = matches!(entries.data_type(), DataType::Utf8View | DataType::BinaryView)
+            && (1..=FEW_WORDS).contains(&entries.len());
+        if !are_words || self.stays_wide || self.has_many_words {
+            return None;
+        }
+        let mut own = [0; 256];
+        self.words.try_push(&Views::new(entries)).then_some(())?;
+        own[..entries.len()].copy_from_slice(&self.words.take_codes());
+        let codes = coded.keys().values().iter().map(|&code| own[usize::from(code as u8)]);
+        Some(Arc::new(UInt8Array::new(codes.collect(), coded.nulls().cloned())))
     }
 
     fn narrow(&mut self, array: &ArrayRef) -> Option<ArrayRef> {

@@ -2,7 +2,7 @@
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::MemoryReservation;
@@ -12,6 +12,7 @@ use super::batches::{Coalescer, MAX_BATCH_BYTES, compact, memory_of};
 use super::build_rows::BuildRowsBuilder;
 use super::keys::KeyColumns;
 use super::table::{MAX_ROWS, OVERHEAD_PER_ROW};
+use crate::narrow_form::saved_row_bytes;
 use pivotwell_runtime::pace::Pace;
 
 pub struct Collector {
@@ -31,7 +32,7 @@ impl Collector {
         chunk_rows: usize,
         only_matchable: Option<KeyColumns>,
     ) -> Self {
-        let coalescer = Coalescer::new(chunk_rows, MAX_BATCH_BYTES);
+        let coalescer = Coalescer::new(chunk_rows, MAX_BATCH_BYTES).of_any_form(side.schema());
         let side = Some(side);
         Self { side, only_matchable, chunk_rows, coalescer, refused: None, pace: Pace::new() }
     }
@@ -69,7 +70,8 @@ impl Collector {
     ) -> Result<()> {
         let (mut rows, mut bytes) = (0, 0);
         while let Some(chunk) = self.next().await? {
-            let (cost, is_first) = (cost_in_table(&chunk) + besides(&chunk), rows == 0);
+            let (cost, is_first) =
+                (cost_in_table(&chunk, chunks.schema()) + besides(&chunk), rows == 0);
             (rows, bytes) = (rows + chunk.num_rows(), bytes + cost);
             if is_first || (rows <= self.chunk_rows && bytes <= MAX_BATCH_BYTES) {
                 reservation.grow(cost);
@@ -77,7 +79,7 @@ impl Collector {
                 self.refused = Some(chunk);
                 break;
             }
-            chunks.push(&chunk);
+            chunks.push(&chunk)?;
         }
         Ok(())
     }
@@ -99,11 +101,12 @@ impl Collector {
 ///
 /// A column is in memory twice while its chunks are concatenated. For one of a fixed width, the
 /// room for the index covers that, since the index comes later.
-fn cost_in_table(chunk: &RecordBatch) -> usize {
+fn cost_in_table(chunk: &RecordBatch, schema: &Schema) -> usize {
     let columns = chunk.columns().iter().map(|column| match column.data_type() {
         DataType::Utf8View | DataType::BinaryView | DataType::Boolean => memory_of(column),
         primitive if primitive.is_primitive() => memory_of(column),
+        DataType::Dictionary(..) => memory_of(column) + column.len() * size_of::<u128>(),
         _ => 2 * memory_of(column),
     });
-    columns.sum::<usize>() + chunk.num_rows() * OVERHEAD_PER_ROW
+    columns.sum::<usize>() + chunk.num_rows() * (OVERHEAD_PER_ROW + saved_row_bytes(chunk, schema))
 }

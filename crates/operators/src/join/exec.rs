@@ -114,6 +114,15 @@ impl JoinExec {
         Ok(self)
     }
 
+    /// Lets a join that has just been made yield [narrow](crate::narrow_form) batches.
+    pub fn yielding_narrow(mut self) -> Result<Self> {
+        let Some(shape) = Arc::get_mut(&mut self.shape) else {
+            return internal_err!("{self} is in use already");
+        };
+        shape.output.is_narrow = true;
+        Ok(self)
+    }
+
     /// What a residual sees: the probe side's fields, then the build side's.
     pub fn pair_schema(probe: &Schema, build: &Schema) -> SchemaRef {
         let fields = probe.fields().iter().chain(build.fields());

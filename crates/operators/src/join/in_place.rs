@@ -26,6 +26,7 @@ use pivotwell_runtime::pace::Pace;
 use super::batches::{batch_memory, compact};
 use super::key_spans::KeySpans;
 use super::{BuildSide, JoinExec};
+use crate::narrow_form::widen_some;
 use crate::runtime_filter::KeyFilter;
 
 /// A chunk takes at most so many bytes, and at most one such share of the memory pool.
@@ -90,6 +91,7 @@ impl Chunks {
                 self.probe = None;
                 break;
             };
+            let batch = widen_some(batch, &probe.schema(), |at| at == self.exec.key)?;
             if !spans.add(batch.column(self.exec.key), &self.exec.allowed_keys) {
                 let join = self.exec.join.counters.counts().join;
                 return Err(raise(Failure::Scattered { join }));
@@ -151,7 +153,7 @@ impl Exec for InPlaceJoinExec {
         let consumer = MemoryConsumer::new(self.to_string()).with_can_spill(true);
         let chunks = Chunks {
             exec: self.clone(),
-            probe: Some(self.join.probe.execute(0, context.clone())?),
+            probe: Some(self.join.shape.rows_of(&self.join.probe).execute(0, context.clone())?),
             reservation: consumer.register(context.memory_pool()),
             context,
             pace: Pace::new(),

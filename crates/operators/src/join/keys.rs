@@ -19,6 +19,7 @@ use pivotwell_protocol::{ColumnId, JoinKey, Side};
 use super::candidates::Pairs;
 use super::picker::Picker;
 use super::shape::position;
+use crate::narrow_form::widen;
 use pivotwell_runtime::bits::{fill_nulls, where_true};
 use pivotwell_runtime::gather::gather;
 use pivotwell_runtime::hash::float_word;
@@ -49,6 +50,12 @@ impl KeyColumns {
     /// The keys of `batch`, in a form in which equal values have equal bits.
     pub fn values(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
         self.canonical(self.positions.iter().map(|&position| batch.column(position).clone()))
+    }
+
+    /// The same for a batch of `schema` that may be narrow.
+    pub fn widened(&self, batch: &RecordBatch, schema: &Schema) -> Result<Vec<ArrayRef>> {
+        let key = |&at: &usize| widen(batch.column(at), schema.field(at).data_type());
+        self.canonical(self.positions.iter().map(key).collect::<Result<Vec<_>, _>>()?)
     }
 
     /// The same from the key columns alone.

@@ -12,7 +12,7 @@ use super::batches::shed_strings;
 use super::build_rows::BuildRows;
 use super::candidates::Pairs;
 use super::picker::Picker;
-use pivotwell_runtime::batch::batch_of;
+use crate::narrow_form::{narrow_batch, widen};
 
 #[derive(Clone, Copy)]
 pub enum Origin {
@@ -25,13 +25,15 @@ pub enum Origin {
 /// The columns of a batch to make, and where each comes from.
 pub struct Projection {
     pub schema: SchemaRef,
+    /// Whether columns may be left [narrow](crate::narrow_form).
+    pub is_narrow: bool,
     origins: Vec<Origin>,
 }
 
 impl FromIterator<(Field, Origin)> for Projection {
     fn from_iter<I: IntoIterator<Item = (Field, Origin)>>(columns: I) -> Self {
         let (fields, origins): (Vec<_>, _) = columns.into_iter().unzip();
-        Self { schema: Arc::new(Schema::new(fields)), origins }
+        Self { schema: Arc::new(Schema::new(fields)), is_narrow: false, origins }
     }
 }
 
@@ -68,12 +70,18 @@ impl Projection {
             columns.push(match (origin, sources.probe, sources.matched) {
                 (Origin::Column(Side::Probe, at), Some(batch), _) => {
                     let picker = probe.get_or_insert_with(|| Picker::new(&pairs.probe, rows));
-                    let picked = picker.pick(batch.column(at))?;
+                    let mut picked = picker.pick(batch.column(at))?;
+                    if !self.is_narrow {
+                        picked = widen(&picked, field.data_type())?;
+                    }
                     if picker.shares(batch.num_rows()) { picked } else { finish(picked) }
                 }
                 (Origin::Column(Side::Build, at), ..) => {
                     let picker = build.get_or_insert_with(|| Picker::new(&pairs.build, rows));
-                    let picked = sources.build.pick(at, picker)?;
+                    let picked = match self.is_narrow {
+                        true => sources.build.pick_narrow(at, picker)?,
+                        false => sources.build.pick(at, picker)?,
+                    };
                     if picker.shares(sources.build.len()) { picked } else { finish(picked) }
                 }
                 (Origin::Column(Side::Probe, _), None, _) | (Origin::Blank, ..) => {
@@ -87,6 +95,6 @@ impl Projection {
                 (Origin::Matched, _, None) => return internal_err!("a pair has no mark"),
             });
         }
-        Ok(batch_of(self.schema.clone(), columns, rows)?)
+        Ok(narrow_batch(&self.schema, columns, rows)?)
     }
 }

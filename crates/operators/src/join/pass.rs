@@ -16,7 +16,8 @@ use arrow::compute::prep_null_mask_filter;
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
 use pivotwell_protocol::{JoinKind, Side};
-use pivotwell_runtime::bits::{set_offsets, where_true};
+use pivotwell_runtime::bits::{fill_nulls, set_offsets, where_true};
+use pivotwell_runtime::gather::gather_32;
 
 use super::batches::Measured;
 use super::candidates::{Pairs, Search, Unmatched};
@@ -24,6 +25,7 @@ use super::output::Sources;
 use super::search::{self, Cells, Index, Walk};
 use super::shape::Shape;
 use super::{JoinCounters, JoinTable, NO_ROW, first};
+use crate::narrow_form::{codes, widen};
 
 pub enum Step {
     Rows(RecordBatch),
@@ -61,6 +63,8 @@ pub struct Pass {
     index: Option<Arc<Index>>,
     unmatched_in_index: search::Unmatched,
     cells: Cells,
+    /// The last dictionary of keys, and the group of each of its entries.
+    entries: Option<(ArrayRef, Vec<u32>)>,
     state: State,
 }
 
@@ -74,6 +78,7 @@ enum State {
 /// A probe batch that is being matched.
 struct Matching {
     probe: Measured,
+    /// May be left out unless the table is mixed.
     keys: Vec<ArrayRef>,
     search: Search,
     listing: Listing,
@@ -132,6 +137,7 @@ impl Pass {
             index: None,
             unmatched_in_index: Default::default(),
             cells: Cells::default(),
+            entries: None,
             state,
         }
     }
@@ -149,9 +155,35 @@ impl Pass {
 
     /// Takes up a probe batch of at most `step_rows` rows.
     pub async fn feed(&mut self, batch: RecordBatch) -> Result<()> {
-        let keys = self.shape.probe_keys.values(&batch)?;
+        if let Some(hits) = self.lookup_codes(&batch)? {
+            return self.feed_found(batch, Vec::new(), hits).await;
+        }
+        let keys = self.shape.probe_keys.widened(&batch, &self.shape.probe)?;
         let hits = self.table.lookup(&keys, batch.num_rows())?;
         self.feed_found(batch, keys, hits).await
+    }
+
+    /// Looks up only the dictionary, once for all its batches, if the key is one coded column.
+    fn lookup_codes(&mut self, batch: &RecordBatch) -> Result<Option<Pairs>> {
+        let Shape { probe_keys: keys, probe, .. } = &*self.shape;
+        let (&[at], [false], false) =
+            (&keys.positions[..], &keys.null_safe[..], self.table.is_mixed())
+        else {
+            return Ok(None);
+        };
+        let own = probe.field(at).data_type();
+        let Some(coded) = codes(batch.column(at), own).filter(|it| !it.values().is_empty()) else {
+            return Ok(None);
+        };
+        let known = self.entries.take().filter(|known| Arc::ptr_eq(&known.0, coded.values()));
+        let rows = match known {
+            Some((_, rows)) => rows,
+            None => self.table.lookup_entries(&keys.canonical([widen(coded.values(), own)?])?)?,
+        };
+        let mut found = gather_32(&rows, coded.keys().values());
+        coded.nulls().into_iter().for_each(|nulls| fill_nulls(&mut found, nulls, NO_ROW));
+        self.entries = Some((coded.values().clone(), rows));
+        Ok(Some(Pairs::of_found(found)))
     }
 
     /// The same for a batch that has been looked up. Rows that are left out of `hits` match nothing.
@@ -171,7 +203,7 @@ impl Pass {
         let is_whole = !self.chunk.is_later && !self.chunk.has_more;
         let once_each = matched.is_some() && kind.yields_pairs() && self.table.groups().is_none();
         let mut matching = Box::new(Matching {
-            probe: Measured::new(batch),
+            probe: Measured::new(batch, &self.shape.probe),
             keys,
             search: Search::default(),
             listing,

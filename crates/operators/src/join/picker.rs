@@ -135,6 +135,14 @@ impl<'a> Picker<'a> {
         }
     }
 
+    /// The same, but it leaves them coded.
+    pub fn pick_codes(&self, codes: &UInt8Array, dictionary: &ArrayRef) -> ArrayRef {
+        let picked = self.values(codes.values(), u32::from);
+        let picked = UInt32Array::new(picked.into(), self.nulls(codes.nulls()));
+        // SAFETY: each code is the dictionary's.
+        Arc::new(unsafe { DictionaryArray::new_unchecked(picked, dictionary.clone()) })
+    }
+
     /// Picks from the `words` of UUIDs, into an array of the type `wanted`.
     pub fn pick_uuids(&self, words: &Decimal128Array, wanted: &DataType) -> ArrayRef {
         let picked = self.values(words.values(), i128::cast_unsigned);

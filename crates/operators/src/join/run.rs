@@ -21,7 +21,8 @@ use super::keys::KeyColumns;
 use super::pass::{Chunk, Pass, Step};
 use super::spill::{BUFFER_BYTES, Spilled, Splitter};
 use super::{BuildSide, JoinExec, JoinTable};
-use pivotwell_runtime::exec::Plan;
+use crate::narrow_form::widen_all;
+use pivotwell_runtime::exec::{Exec, Plan};
 use pivotwell_runtime::pace::Pace;
 
 pub struct Run {
@@ -77,8 +78,8 @@ impl Run {
         let work = match &join.build {
             BuildSide::Shared(table) => Work::Shared(table.clone()),
             BuildSide::Own(build) => Work::Part(Part {
-                build: Input::Plan(build.clone()),
-                probe: Input::Plan(join.probe.clone()),
+                build: Input::Plan(join.shape.rows_of(build).clone()),
+                probe: Input::Plan(join.shape.rows_of(&join.probe).clone()),
                 level: 0,
                 divisible: true,
             }),
@@ -87,12 +88,12 @@ impl Run {
             MemoryConsumer::new(join.to_string()).with_can_spill(matches!(work, Work::Part(_)));
         Self {
             reservation: consumer.register(context.memory_pool()),
+            coalescer: Coalescer::new(step_rows, MAX_BATCH_BYTES).of_any_form(join.schema()),
             join,
             context,
             step_rows,
             waiting: vec![work],
             current: None,
-            coalescer: Coalescer::new(step_rows, MAX_BATCH_BYTES),
             pace: Pace::new(),
         }
     }
@@ -140,7 +141,7 @@ impl Run {
         let shape = self.join.shape.clone();
         let (part, mut build, mut chunk) = match work {
             Work::Shared(table) => {
-                let probe = self.join.probe.execute(0, self.context.clone())?;
+                let probe = shape.rows_of(&self.join.probe).execute(0, self.context.clone())?;
                 return self.begin_pass(table, Chunk::default(), probe, None);
             }
             Work::Part(part) => {
@@ -222,14 +223,14 @@ impl Run {
         }
         self.reservation.resize(BUFFER_BYTES);
         while let Some(batch) = rest.next().await? {
-            builds.push(&batch)?;
+            builds.push(&widen_all(batch, &self.join.build.schema())?)?;
         }
         let builds = builds.finish()?;
 
         let mut probes = self.splitter(self.join.probe.schema(), &shape.probe_keys, level)?;
         let mut probe = part.probe.open(&self.context)?;
         while let Some(batch) = probe.try_next().await? {
-            probes.push(&batch)?;
+            probes.push(&widen_all(batch, &shape.probe)?)?;
             self.pace.tick().await;
         }
         let probes = probes.finish()?;

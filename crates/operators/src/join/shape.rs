@@ -7,14 +7,17 @@ use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::utils::collect_columns;
 use pivotwell_protocol::{ColumnId, Join, JoinKind, Side};
+use pivotwell_runtime::exec::Plan;
 
 use super::first::Carrier;
 use super::keys::KeyColumns;
 use super::output::{Origin, Projection};
 use super::search::Searcher;
+use crate::narrow_form::narrow_rows;
 
 pub struct Shape {
     pub kind: JoinKind,
+    pub probe: SchemaRef,
     pub probe_keys: KeyColumns,
     pub build_keys: KeyColumns,
     pub residual: Option<Residual>,
@@ -62,6 +65,7 @@ impl Shape {
             marks: marks.transpose()?,
             searcher: None,
             carrier: None,
+            probe,
         })
     }
 
@@ -71,6 +75,11 @@ impl Shape {
             self.carrier = Some(Carrier::new(pair, build));
         }
         self.searcher = searcher;
+    }
+
+    /// The rows of one of its inputs, narrow unless a search would read them.
+    pub fn rows_of<'a>(&self, input: &'a Plan) -> &'a Plan {
+        if self.searcher.is_none() { narrow_rows(input) } else { input }
     }
 
     /// Whether this task has a use for build rows that match nothing.

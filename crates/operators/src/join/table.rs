@@ -95,7 +95,7 @@ impl JoinTable {
             let mut collector = Collector::new(side, STRIDE, None);
             let mut chunks = BuildRowsBuilder::new(schema, &key_columns.positions);
             while let Some(chunk) = collector.next().await? {
-                chunks.push(&chunk);
+                chunks.push(&chunk)?;
             }
             Self::from_rows(key_columns, Arc::new(chunks.finish().await?), Some(crew)).await
         })
@@ -221,6 +221,13 @@ impl JoinTable {
     /// If so, a group's rows are only candidates, and need [`Self::retain_equal`].
     pub(super) fn is_mixed(&self) -> bool {
         self.mixed
+    }
+
+    /// For each of the `entries` of a dictionary of keys, the row that names its group, or [`NO_ROW`].
+    pub(super) fn lookup_entries(&self, entries: &[ArrayRef]) -> Result<Vec<u32>> {
+        let mut found = vec![NO_ROW; entries[0].len()];
+        self.lookup(entries, found.len())?.iter().for_each(|(at, row)| found[at] = row as u32);
+        Ok(found)
     }
 
     /// Each probe row that has a group, in order, paired with the row that names the group.

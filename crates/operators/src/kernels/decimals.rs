@@ -32,7 +32,7 @@ pub(super) fn compute(
 }
 
 /// Integers of 32 or 64 bits as the digits of decimals.
-pub fn widen(integers: &ArrayRef, result: &DataType) -> ArrayRef {
+pub fn widen_digits(integers: &ArrayRef, result: &DataType) -> ArrayRef {
     let digits = match integers.as_primitive_opt::<Int32Type>() {
         Some(integers) => narrow::widen(integers.values()),
         None => narrow::widen(integers.as_primitive::<Int64Type>().values()),

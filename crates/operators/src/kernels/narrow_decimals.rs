@@ -6,14 +6,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, Decimal128Array, Int64Array, RecordBatch};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{DataType, Decimal128Type, Int32Type, Int64Type};
+use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use pivotwell_runtime::narrow::{self, Narrow, bits_of};
 
 use super::{Expr, Kernel, KernelExpr, decimals};
+use crate::narrow_form::widen;
 
 enum Operand {
     Narrow(Narrow, Option<NullBuffer>, DataType),
@@ -28,6 +29,18 @@ pub(super) fn evaluate(
     batch: &RecordBatch,
 ) -> Result<ColumnarValue> {
     Ok(arithmetic(operands, op, result, batch)?.widened())
+}
+
+pub(super) fn evaluate_narrow(
+    operands: [&Expr; 2],
+    op: Operator,
+    result: &DataType,
+    batch: &RecordBatch,
+) -> Result<ArrayRef> {
+    match arithmetic(operands, op, result, batch)? {
+        Operand::Narrow(it, nulls, _) => Ok(Arc::new(Int64Array::new(it.values.into(), nulls))),
+        other => other.widened().into_array(batch.num_rows()),
+    }
 }
 
 fn arithmetic(
@@ -97,19 +110,16 @@ impl Operand {
             }
             Some((Kernel::Widen, [integers], result)) => {
                 let integers = integers.evaluate(batch)?.into_array(batch.num_rows())?;
-                return Ok(Self::of_integers(&integers, result));
+                match Narrow::of_array(&integers) {
+                    Some(it) => {
+                        return Ok(Self::Narrow(it, integers.nulls().cloned(), result.clone()));
+                    }
+                    None => ColumnarValue::Array(widen(&integers, result)?),
+                }
             }
             _ => expr.evaluate(batch)?,
         };
         Ok(Self::narrowed(&value).unwrap_or(Self::Wide(value)))
-    }
-
-    fn of_integers(integers: &ArrayRef, result: &DataType) -> Self {
-        let values: Vec<i64> = match integers.as_primitive_opt::<Int32Type>() {
-            Some(short) => short.values().iter().map(|&value| value.into()).collect(),
-            None => integers.as_primitive::<Int64Type>().values().to_vec(),
-        };
-        Self::Narrow(Narrow::new(values), integers.nulls().cloned(), result.clone())
     }
 
     fn narrowed(value: &ColumnarValue) -> Option<Self> {
@@ -119,7 +129,7 @@ impl Operand {
             }
             ColumnarValue::Scalar(_) => return None,
             ColumnarValue::Array(array) => {
-                let narrow = Narrow::of(array.as_primitive_opt::<Decimal128Type>()?.values())?;
+                let narrow = Narrow::of_array(array).filter(|_| array.data_type().is_decimal())?;
                 Self::Narrow(narrow, array.nulls().cloned(), array.data_type().clone())
             }
         })

@@ -4,10 +4,13 @@ use arrow::array::{ArrayRef, Decimal128Array, Int32Array, Int64Array, StringView
 use datafusion::common::ScalarValue;
 use datafusion::functions::{string, unicode};
 use datafusion::physical_expr::expressions::{col, lit};
+use futures::{FutureExt, StreamExt};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::narrow_form::random::in_random_forms;
+use crate::narrow_form::{narrow_rows, widen_some};
 
 /// Returns whether the expression had a value.
 fn assert_same(expr: &Expr, batch: &RecordBatch) -> bool {
@@ -64,6 +67,17 @@ fn decimals_widen_at_every_edge_of_32_and_64_bits() {
         let batch = RecordBatch::try_from_iter_with_nullable(columns).unwrap().slice(3, 66);
         let expr = random_arithmetic(random, batch.schema_ref(), 1 + seed as u32 % 3);
         answered += usize::from(assert_same(&expr, &batch));
+
+        let (own, mut is_wide) =
+            (accelerated(expr.clone(), batch.schema_ref()).unwrap(), [false; 4]);
+        mark_wide_columns(&own, &mut is_wide).unwrap();
+        let plan = in_random_forms(std::slice::from_ref(&batch), seed);
+        let rows = narrow_rows(&plan).execute(0, Arc::default()).unwrap().next().now_or_never();
+        let rows =
+            widen_some(rows.flatten().unwrap().unwrap(), batch.schema_ref(), |at| is_wide[at]);
+        let wide = |values| widen(&values, &own.data_type(batch.schema_ref()).unwrap()).unwrap();
+        let expected = expr.evaluate(&batch).and_then(|it| it.into_array(batch.num_rows()));
+        assert_eq!(evaluate_narrow(&own, &rows.unwrap()).ok().map(wide), expected.ok(), "{expr}");
     }
     assert!(answered > 2000);
 }

@@ -108,7 +108,7 @@ fn any_runs_of_rows_are_those_that_were_written() {
                     continue;
                 }
                 let read = column.read(&rows.clone().into()).unwrap();
-                let read = expand(&read, column.data_type()).unwrap();
+                let read = widen(&read, column.data_type()).unwrap();
                 read.to_data().validate_full().unwrap();
                 let expected = take(written, &UInt32Array::from(rows), None).unwrap();
                 assert_eq!(&read, &cast(&expected, column.data_type()).unwrap(), "seed {seed}");
@@ -130,7 +130,7 @@ fn nearly_all_rows_and_nearly_none_are_those_that_were_written() {
                 FlatColumn::open(&file, &footer, 0, root, usize::MAX).unwrap().unwrap();
             let read = column.read(&rows.values().to_vec().into()).unwrap();
             let expected = cast(&take(written, &rows, None).unwrap(), column.data_type()).unwrap();
-            assert_eq!(&expand(&read, column.data_type()).unwrap(), &expected, "seed {seed}");
+            assert_eq!(&widen(&read, column.data_type()).unwrap(), &expected, "seed {seed}");
         }
     }
 }

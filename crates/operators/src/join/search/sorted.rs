@@ -381,7 +381,7 @@ async fn table_by_keys(
     }
     let (keys, rows) = keyed(branch, group_of_row, values)?;
     let mut chunks = BuildRowsBuilder::new(rows.schema(), &keys.positions);
-    chunks.push(&rows);
+    chunks.push(&rows)?;
     JoinTable::from_chunks(keys, chunks).await
 }
 

@@ -265,6 +265,20 @@ fn lines(batches: &[RecordBatch]) -> Vec<String> {
 }
 
 #[tokio::test]
+async fn every_join_of_narrow_batches_equals_a_nested_loop() {
+    for seed in 4000..7000 {
+        let mut case = Case::new(seed);
+        case.trial.forms = Some(seed);
+        let (rows, marks) = case.expected();
+        let mut running = case.trial.start().await;
+        let (batches, schema) = (running.drain().await, running.rows.schema());
+        assert!(batches.iter().all(|batch| batch.schema() == schema), "seed {seed}");
+        assert_eq!(lines(&batches), rows, "seed {seed}");
+        assert_eq!(BTreeSet::from_iter(lines(&running.marks.lock())), marks, "seed {seed}");
+    }
+}
+
+#[tokio::test]
 async fn every_join_equals_a_nested_loop() {
     let (mut layouts, mut spilled_kinds) = (BTreeSet::new(), BTreeSet::new());
     for seed in 0..4000 {

@@ -25,6 +25,8 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Size};
 
 use super::{BuildSide, Crew, JoinCounters, JoinExec, JoinTable, MarkSink};
+use crate::narrow_form::random::in_random_forms;
+use crate::narrow_form::widened;
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::exec::Exec;
 
@@ -50,6 +52,8 @@ struct Trial {
     memory: usize,
     input_rows: usize,
     batch_rows: usize,
+    /// If set, inputs and output are narrow, in forms drawn from this seed.
+    forms: Option<u64>,
 }
 
 struct Running {
@@ -82,13 +86,17 @@ impl Trial {
             memory: usize::MAX / 2,
             input_rows: 8192,
             batch_rows: 8192,
+            forms: None,
         }
     }
 
     fn source(&self, rows: &RecordBatch) -> Arc<dyn ExecutionPlan> {
         let piece = |start| rows.slice(start, self.input_rows.min(rows.num_rows() - start));
-        let pieces = (0..rows.num_rows()).step_by(self.input_rows).map(piece).collect();
-        MemorySourceConfig::try_new_exec(&[pieces], rows.schema(), None).unwrap()
+        let pieces = Vec::from_iter((0..rows.num_rows()).step_by(self.input_rows).map(piece));
+        match self.forms.filter(|_| !pieces.is_empty()) {
+            Some(seed) => in_random_forms(&pieces, seed + rows.num_rows() as u64),
+            None => MemorySourceConfig::try_new_exec(&[pieces], rows.schema(), None).unwrap(),
+        }
     }
 
     async fn table(&self) -> JoinTable {
@@ -122,8 +130,12 @@ impl Trial {
         let sink = self.join.marks.is_some().then_some(sink);
         let probe = self.source(&self.probe);
         let join = JoinExec::try_new(&self.join, probe, build, self.predicate(), sink).unwrap();
-        let rows = join.clone().into_plan().execute(0, context.clone()).unwrap();
-        Running { rows, marks, counters: join.counters(), context }
+        let counters = join.counters();
+        let plan = match self.forms {
+            Some(_) => widened(join.yielding_narrow().unwrap().into_plan()),
+            None => join.into_plan(),
+        };
+        Running { rows: plan.execute(0, context.clone()).unwrap(), marks, counters, context }
     }
 }
 

@@ -105,6 +105,6 @@ async fn an_empty_chunk_of_texts_keeps_its_type() {
     let texts = arrow::array::new_empty_array(&arrow::datatypes::DataType::Utf8View);
     let chunk = batch(0, vec![(0, texts.clone())]);
     let mut rows = crate::join::build_rows::BuildRowsBuilder::new(chunk.schema(), &[]);
-    rows.push(&chunk);
+    rows.push(&chunk).unwrap();
     assert_eq!(&rows.finish().await.unwrap().column(0).unwrap(), &texts);
 }
