@@ -1,5 +1,7 @@
 //! Parquet's hybrid of runs and packed groups of eight, in which it keeps codes and NULLs.
 
+use std::hint::select_unpredictable;
+
 use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
 use parquet::errors::Result;
@@ -7,6 +9,9 @@ use pivotwell_runtime::simd;
 
 use super::page_reader::damaged;
 use crate::thrift::varint_of_slice;
+
+/// So many bits lie within one word, wherever they begin.
+const STEP_BITS: usize = 56;
 
 pub(super) struct Hybrid {
     bytes: Bytes,
@@ -78,35 +83,29 @@ impl Hybrid {
         Ok(())
     }
 
-    /// Numbers of one bit.
+    /// All `count` numbers of a page, which have one bit.
     pub fn bits(mut self, count: usize) -> Result<BooleanBuffer> {
-        let (mut words, mut done) = (Vec::<u64>::new(), 0);
-        while done < count {
-            let (run, taken) = self.take(count - done)?;
-            let (start, end) = (done, done + taken);
-            if 64 * words.len() < end {
-                // A damaged header may overstate `count`, so memory grows only with the runs.
-                words.resize((2 * end).max(1 << 15).min(count).div_ceil(64), 0);
+        let mut out = BitWriter::default();
+        while out.count < count {
+            let (run, taken) = self.take(count - out.count)?;
+            // A damaged header may overstate `count`, so memory grows only with the runs.
+            let room = (2 * (out.count + taken)).max(1 << 15).min(count);
+            if out.bytes.len() < (out.count + taken).div_ceil(8) + 8 {
+                out.bytes.resize(room.div_ceil(8) + 8, 0);
             }
-            while done < end {
-                let (word, shift) = (done / 64, done % 64);
-                let most = (end - done).min(64 - shift);
-                let (bits, step) = match run {
-                    Run::Repeated(bit) if most == 64 => {
-                        words[word..end / 64].fill(if bit == 0 { 0 } else { u64::MAX });
-                        (0, end / 64 * 64 - done)
-                    }
-                    Run::Repeated(bit) => (u64::from(bit != 0) * ((1 << most) - 1), most),
-                    Run::Packed { first_bit } => {
-                        let step = most.min(32);
-                        (number_at(&self.bytes, first_bit + done - start, step).into(), step)
-                    }
+            for done in (0..taken).step_by(STEP_BITS) {
+                let bits = match run {
+                    Run::Repeated(bit) => u64::from(bit != 0).wrapping_neg(),
+                    Run::Packed { first_bit } => word_at(&self.bytes, first_bit + done),
                 };
-                words[word] |= bits << shift;
-                done += step;
+                out.push(bits, STEP_BITS.min(taken - done));
+            }
+            if self.left == 0 {
+                let end = count.min(8 * (out.bytes.len() - 8));
+                self.next_run = out.push_short_runs(&self.bytes, self.next_run, end);
             }
         }
-        Ok(BooleanBuffer::new(words.into(), 0, count))
+        Ok(BooleanBuffer::new(out.bytes.into(), 0, count))
     }
 
     /// Moves past up to `most` numbers of one run, all of whose bits are in `bytes`.
@@ -163,8 +162,53 @@ fn unpack(bytes: &[u8], first_bit: usize, width: usize, numbers: &mut [u32]) {
 
 #[inline(always)]
 fn number_at(bytes: &[u8], bit: usize, width: usize) -> u32 {
+    (word_at(bytes, bit) & ((1 << width) - 1)) as u32
+}
+
+/// At least [`STEP_BITS`] from `bit` on, with zeros after the end.
+#[inline(always)]
+fn word_at(bytes: &[u8], bit: usize) -> u64 {
     let rest = &bytes[bit / 8..];
     let short = || rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
-    let word = rest.first_chunk().map_or_else(short, |word| u64::from_le_bytes(*word));
-    (word >> (bit % 8) & ((1 << width) - 1)) as u32
+    rest.first_chunk().map_or_else(short, |word| u64::from_le_bytes(*word)) >> (bit % 8)
+}
+
+/// Appends bits to `bytes`, which must have eight to spare.
+#[derive(Default)]
+struct BitWriter {
+    bytes: Vec<u8>,
+    count: usize,
+    /// The bits of the last byte, if it is not full.
+    pending: u64,
+}
+
+impl BitWriter {
+    /// Appends the lowest `count` of `bits`, at most [`STEP_BITS`].
+    #[inline(always)]
+    fn push(&mut self, bits: u64, count: usize) {
+        let held = self.count % 8;
+        let word = self.pending | (bits & ((1 << count) - 1)) << held;
+        self.bytes[self.count / 8..][..8].copy_from_slice(&word.to_le_bytes());
+        (self.pending, self.count) = (word >> ((held + count) & !7), self.count + count);
+    }
+
+    /// Appends the runs from `position` on while they are short and end by the bit `end`, and returns the
+    /// position of the next. Scattered NULLs make many such, so no branch depends on their kind or length.
+    #[inline(never)]
+    fn push_short_runs(&mut self, runs: &[u8], mut position: usize, end: usize) -> usize {
+        let mut own = std::mem::take(self);
+        while let Some(&word) = runs.get(position..).and_then(<[u8]>::first_chunk) {
+            let word = u64::from_le_bytes(word);
+            let (is_packed, length) = (word & 1 == 1, usize::from(word as u8 >> 1));
+            let count = select_unpredictable(is_packed, 8 * length, length);
+            if count > STEP_BITS || own.count + count > end {
+                break;
+            }
+            let repeated = u64::from(word & 0xff00 != 0).wrapping_neg();
+            own.push(select_unpredictable(is_packed, word >> 8, repeated), count);
+            position += 1 + select_unpredictable(is_packed, length, 1);
+        }
+        *self = own;
+        position
+    }
 }
