@@ -3,6 +3,8 @@
 //! A seeded permutation gives every place a rank. The places with the lowest ranks swap their rows
 //! in pairs. So the row at any place is found without making the others, and none is lost.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Freight, Table};
@@ -43,30 +45,47 @@ impl Placement {
         }
     }
 
-    pub(crate) fn row_at(&self, place: u64) -> u64 {
+    pub(crate) fn rows_at(&self, places: Range<u64>) -> Vec<u64> {
+        let mut rows = Vec::from_iter(places);
         if self.moved == 0 {
-            return place;
+            return rows;
         }
-        let rank = self.permute(place, 0..ROUNDS);
-        if rank < self.moved { self.permute(rank ^ 1, (0..ROUNDS).rev()) } else { place }
+        let ranks = self.permute(rows.clone(), 0..ROUNDS);
+        let moving = Vec::from_iter((0..rows.len()).filter(|&at| ranks[at] < self.moved));
+        let partners = moving.iter().map(|&at| ranks[at] ^ 1).collect();
+        for (at, row) in moving.into_iter().zip(self.permute(partners, (0..ROUNDS).rev())) {
+            rows[at] = row;
+        }
+        rows
     }
 
-    /// Permutes the numbers below `rows`. The same rounds in reverse undo it.
-    fn permute(&self, mut number: u64, rounds: impl Iterator<Item = u64> + Clone) -> u64 {
-        let mask = (1 << self.half_bits) - 1;
-        // The network permutes a larger range, so follow its cycle back into the table.
-        loop {
-            let mut halves = [number & mask, number >> self.half_bits];
+    /// Permutes numbers below `rows`. The same rounds in reverse undo it. Each round takes all numbers, so
+    /// that no hash waits for another.
+    fn permute(
+        &self,
+        mut numbers: Vec<u64>,
+        rounds: impl Iterator<Item = u64> + Clone,
+    ) -> Vec<u64> {
+        let (mask, mut open) = ((1 << self.half_bits) - 1, Vec::from_iter(0..numbers.len()));
+        // The network permutes a larger range, so follow its cycles back into the table.
+        while !open.is_empty() {
             for round in rounds.clone() {
-                let changed = (round % 2) as usize;
-                let input = [self.key[0], self.key[1], round, halves[1 - changed]];
-                let hash = xxhash_rust::xxh3::xxh3_64(input.map(u64::to_le_bytes).as_flattened());
-                halves[changed] ^= hash & mask;
+                let [changed, kept] =
+                    [round % 2, 1 - round % 2].map(|it| it as u32 * self.half_bits);
+                for &at in &open {
+                    let input = [self.key[0], self.key[1], round, numbers[at] >> kept & mask];
+                    let hash =
+                        xxhash_rust::xxh3::xxh3_64(input.map(u64::to_le_bytes).as_flattened());
+                    numbers[at] ^= (hash & mask) << changed;
+                }
             }
-            number = halves[0] | halves[1] << self.half_bits;
-            if number < self.rows {
-                return number;
+            let mut count = 0;
+            for at in 0..open.len() {
+                open[count] = open[at];
+                count += usize::from(numbers[open[at]] >= self.rows);
             }
+            open.truncate(count);
         }
+        numbers
     }
 }

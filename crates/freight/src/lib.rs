@@ -14,15 +14,14 @@ mod shipments;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod zipf;
 
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use rand::distr::Distribution;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 
 pub use disorder::Disorder;
@@ -173,7 +172,7 @@ impl Freight {
         let step = table.batch_rows();
         (places.start..end).step_by(step as usize).map(move |start| {
             let places = start..end.min(start + step);
-            self.batch(table, &places.map(|place| placement.row_at(place)).collect::<Vec<_>>())
+            self.batch(table, &placement.rows_at(places))
         })
     }
 
@@ -235,8 +234,7 @@ impl Dice {
 
     /// From 1 to `most`, with `n` as likely as `n` to the power of `-exponent`.
     fn zipf(&mut self, most: u64, exponent: f64) -> u64 {
-        let zipf = Zipf::new(most as f64, exponent).expect("no table is empty");
-        (zipf.sample(&mut self.0) as u64).clamp(1, most)
+        zipf::draw(&mut self.0, most, exponent)
     }
 
     /// One of the choices, the earlier ones more often.

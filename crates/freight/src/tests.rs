@@ -112,7 +112,7 @@ fn disorder_moves_its_share_of_the_rows_far_and_loses_none() {
     {
         let rows = small(1).rows(table);
         let placement = Placement::new(&small(1), table, Disorder::new(share).unwrap());
-        let mut placed: Vec<_> = (0..rows).map(|place| placement.row_at(place)).collect();
+        let mut placed = placement.rows_at(0..rows);
         let distances = placed.iter().zip(0..).map(|(row, place)| row.abs_diff(place));
         let moves: Vec<_> = distances.filter(|distance| *distance > 0).collect();
         assert!((moves.len() as f64 - share * rows as f64).abs() < 2.0, "{table:?} {share}");
@@ -134,7 +134,7 @@ fn disorder_changes_no_row_and_does_not_depend_on_the_parts() {
         let parts = (0..7).map(|number| small(1).rows_of(table, Part::new(number, 7).unwrap()));
         let made: Vec<_> = parts.flat_map(|it| small(1).batches_at(table, it, disorder)).collect();
         let placement = Placement::new(&small(1), table, disorder);
-        let rows = (0..small(1).rows(table)).map(|place| placement.row_at(place));
+        let rows = placement.rows_at(0..small(1).rows(table)).into_iter();
         let wanted =
             take_record_batch(&in_parts(small(1), table, 1), &UInt64Array::from_iter_values(rows));
         assert!(
