@@ -1,8 +1,9 @@
 //! Loops between values and bitmaps that have no branch on a row's bit.
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::ArrowNativeType;
 
-use crate::simd::{bits_at, pack_booleans};
+use crate::simd::{bits_at, bits_in_vectors, compress, deposit_bits, extract_bits, pack_booleans};
 
 /// The tests of 64 values go into bytes first, in a loop that can be vectorised.
 #[inline(always)]
@@ -13,7 +14,13 @@ pub fn where_true<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuf
 /// The bit of `bitmap` at each value's `place`. A place beyond its end gets its last bit.
 #[inline(always)]
 pub fn where_set<T: Copy>(values: &[T], bitmap: &[u8], place: impl Fn(T) -> u32) -> BooleanBuffer {
-    word_by_word(values, place, |places| bits_at(bitmap, places))
+    let (mut small, last) = ([[0; 32]; 4], (8 * bitmap.len() - 1) as u32);
+    small.as_flattened_mut().iter_mut().zip(bitmap).for_each(|(own, &byte)| *own = byte);
+    word_by_word(values, place, |places| match bitmap.len() {
+        ..=32 => bits_in_vectors(&[small[0]], last, places),
+        33..=128 => bits_in_vectors(&small, last, places),
+        _ => bits_at(bitmap, places),
+    })
 }
 
 #[inline(always)]
@@ -101,4 +108,79 @@ pub fn zeroed(count: usize) -> Vec<u32> {
     let mut numbers = Vec::with_capacity(count);
     numbers.resize(count, std::hint::black_box(0));
     numbers
+}
+
+/// Those of `values` whose bit in `mask` is set.
+pub fn values_where<T: ArrowNativeType>(values: &[T], mask: &BooleanBuffer) -> Vec<T> {
+    let mut kept = Vec::with_capacity(mask.count_set_bits() + 64);
+    let count = compress(values, mask.bit_chunks().iter_padded(), kept.spare_capacity_mut());
+    // SAFETY: so many have been written.
+    unsafe { kept.set_len(count) };
+    kept
+}
+
+/// Those of `bits` whose bit in `mask` is set.
+pub fn bits_where(bits: &BooleanBuffer, mask: &BooleanBuffer) -> BooleanBuffer {
+    let (mut words, mut count) = (vec![0; mask.len() / 64 + 2], 0);
+    for (bits, mask) in bits.bit_chunks().iter_padded().zip(mask.bit_chunks().iter_padded()) {
+        let moved = u128::from(extract_bits(bits, mask)) << (count % 64);
+        words[count / 64] |= moved as u64;
+        words[count / 64 + 1] = (moved >> 64) as u64;
+        count += mask.count_ones() as usize;
+    }
+    BooleanBuffer::new(words.into(), 0, count)
+}
+
+/// `mask`, in which each set bit is replaced by the next of `bits`. It undoes [`bits_where`].
+pub fn bits_into(bits: &BooleanBuffer, mask: &BooleanBuffer) -> BooleanBuffer {
+    let (dense, mut taken) = (Vec::from_iter(bits.bit_chunks().iter_padded().chain([0])), 0);
+    let word = |mask: u64| {
+        let both = u128::from(dense[taken / 64 + 1]) << 64 | u128::from(dense[taken / 64]);
+        let word = deposit_bits((both >> (taken % 64)) as u64, mask);
+        taken += mask.count_ones() as usize;
+        word
+    };
+    BooleanBuffer::new(
+        Vec::from_iter(mask.bit_chunks().iter_padded().map(word)).into(),
+        0,
+        mask.len(),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hash::absorb;
+
+    #[test]
+    fn masks_select_and_restore_as_bit_by_bit() {
+        for seed in 0..3000_u64 {
+            let bits = |salt: u64, share: u64| {
+                let all = BooleanBuffer::collect_bool(500, |at| {
+                    absorb(seed << 20 | salt, at as u64) % 6 < share
+                });
+                all.slice((seed * salt) as usize % 70, seed as usize % 400)
+            };
+            let (own, mask) = (bits(1, 3), bits(2, seed % 7));
+            let picked = bits_where(&own, &mask);
+            assert_eq!(
+                picked,
+                BooleanBuffer::from_iter(mask.set_indices().map(|at| own.value(at)))
+            );
+            assert_eq!(bits_into(&picked, &mask), &own & &mask);
+
+            let offsets = set_offsets(&mask);
+            assert_eq!(values_where(&Vec::from_iter(0..mask.len() as u32), &mask), offsets);
+            let long = |at: u32| u64::from(at) << 33 | 5;
+            let all = Vec::from_iter((0..mask.len() as u32).map(long));
+            assert!(values_where(&all, &mask).into_iter().eq(offsets.iter().copied().map(long)));
+
+            let bitmap = Vec::from_iter((0..=seed % 200).map(|at| absorb(seed << 20, at) as u8));
+            let places =
+                Vec::from_iter((0..200).map(|at| absorb(seed << 40, at) as u32 >> (at % 32)));
+            let bit = |place: usize| bitmap[place / 8] >> (place % 8) & 1 == 1;
+            let expected = places.iter().map(|&it| bit((it as usize).min(8 * bitmap.len() - 1)));
+            assert_eq!(where_set(&places, &bitmap, |it| it), BooleanBuffer::from_iter(expected));
+        }
+    }
 }

@@ -12,6 +12,15 @@ pub fn gather_32<T: ArrowNativeType>(values: &[T], rows: &[u32]) -> Vec<T> {
     }
 }
 
+/// Whether nearly all of a sample of `places` lie near the one before them, so that prefetching is no use.
+#[inline]
+pub fn are_local<T: Copy>(places: &[T], distance: impl Fn(T, T) -> u64) -> bool {
+    const SAMPLE: usize = 16;
+    const NEAR: u64 = 64;
+    let pairs = places.windows(2).step_by(places.len() / SAMPLE + 1);
+    pairs.filter(|pair| distance(pair[0], pair[1]) > NEAR).count() <= SAMPLE / 8
+}
+
 /// The value at each of `rows`, converted. A row beyond the end gets the last value.
 #[inline(always)]
 pub fn gather<T: Copy, U>(values: &[T], rows: &[u32], convert: impl Fn(T) -> U) -> Vec<U> {
@@ -27,7 +36,9 @@ pub fn gather<T: Copy, U>(values: &[T], rows: &[u32], convert: impl Fn(T) -> U) 
     };
     // SAFETY: the greatest row is within `values`.
     let value = |&row: &u32| convert(unsafe { *values.get_unchecked(row as usize) });
-    let far = if size_of_val(values) > CACHED_BYTES { rows.len().saturating_sub(AHEAD) } else { 0 };
+    let is_far =
+        size_of_val(values) > CACHED_BYTES && !are_local(rows, |a, b| a.abs_diff(b).into());
+    let far = if is_far { rows.len().saturating_sub(AHEAD) } else { 0 };
     let mut gathered = Vec::with_capacity(rows.len());
     gathered.extend(rows.iter().zip(&rows[rows.len() - far..]).map(|(row, &later)| {
         prefetch(values, later as usize);

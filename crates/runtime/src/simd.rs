@@ -3,16 +3,16 @@
 //! A build for another processor gets the portable versions. The unpacking functions return how many
 //! groups they did, which may be none, and the caller's scalar loop does the rest.
 
-#[cfg(target_feature = "avx2")]
+#[cfg(all(target_feature = "avx2", target_feature = "bmi2"))]
 mod avx2;
-#[cfg_attr(target_feature = "avx2", allow(dead_code))]
+#[cfg_attr(all(target_feature = "avx2", target_feature = "bmi2"), allow(dead_code))]
 mod portable;
 #[cfg(test)]
 mod tests;
 
-#[cfg(target_feature = "avx2")]
+#[cfg(all(target_feature = "avx2", target_feature = "bmi2"))]
 pub use avx2::*;
-#[cfg(not(target_feature = "avx2"))]
+#[cfg(not(all(target_feature = "avx2", target_feature = "bmi2")))]
 pub use portable::*;
 
 const UUID_DIGITS: &[u8; 16] = b"0123456789abcdef";

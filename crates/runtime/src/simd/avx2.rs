@@ -1,7 +1,8 @@
-//! This file is compiled only if the whole program may use AVX2. That alone makes every intrinsic
+//! This file is compiled only if the whole program may use AVX2 and BMI2. That alone makes every intrinsic
 //! safe that takes no pointer.
 
 use std::arch::x86_64::*;
+use std::mem::MaybeUninit;
 
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::ArrowNativeType;
@@ -139,6 +140,65 @@ pub fn unpack_sums_64(
     }
 }
 
+/// As [`unpack_sums_64`], for differences that are too wide for it, such as those of timestamps.
+#[inline(always)]
+pub fn unpack_wide_sums(
+    packed: &[u8],
+    width: usize,
+    sum: &mut RunningSum,
+    groups: &mut [[i64; 8]],
+) -> usize {
+    /// Two numbers of up to so many bits lie within sixteen bytes, and each within eight.
+    const WIDEST: usize = 56;
+    /// By width, for each half of a group: the bytes that hold its four numbers, and their first bits.
+    static LAYOUTS: [[([u32; 8], [u32; 8]); 2]; WIDEST + 1] = {
+        let (mut layouts, mut step) = ([[([0; 8], [0; 8]); 2]; WIDEST + 1], 0);
+        while step < 8 * (WIDEST + 1) {
+            let (width, number) = (step / 8, step % 8);
+            let byte = (number * width / 8 - (number & !1) * width / 8) as u32;
+            let (half, lane) = (&mut layouts[width][number / 4], number % 4 * 2);
+            half.0[lane] = 0x0302_0100 + 0x0101_0101 * byte;
+            half.0[lane + 1] = 0x0706_0504 + 0x0101_0101 * byte;
+            half.1[lane] = (number * width % 8) as u32;
+            step += 1;
+        }
+        layouts
+    };
+    let Some(halves) = LAYOUTS.get(width).filter(|_| packed.len() >= groups.len() * width + 16)
+    else {
+        return 0;
+    };
+    // SAFETY: each load begins within the groups' bytes, which sixteen more follow. A group has 64 bytes.
+    unsafe {
+        let (mask, least) =
+            (_mm256_set1_epi64x((1 << width) - 1), _mm256_set1_epi64x(sum.least_difference));
+        let mut last = _mm256_set1_epi64x(sum.last_value);
+        for (at, group) in groups.iter_mut().enumerate() {
+            for (half, (bytes, shifts)) in halves.iter().enumerate() {
+                let pair = |first: usize| {
+                    packed.as_ptr().add(at * width + (4 * half + first) * width / 8).cast()
+                };
+                let words = _mm256_shuffle_epi8(_mm256_loadu2_m128i(pair(2), pair(0)), load(bytes));
+                let numbers = _mm256_and_si256(_mm256_srlv_epi64(words, load(shifts)), mask);
+                let steps = _mm256_add_epi64(numbers, least);
+                let pairs = _mm256_add_epi64(steps, _mm256_slli_si256::<8>(steps));
+                let low = _mm256_permute4x64_epi64::<0x55>(pairs);
+                let sums = _mm256_add_epi64(
+                    pairs,
+                    _mm256_blend_epi32::<0x0f>(low, _mm256_setzero_si256()),
+                );
+                _mm256_storeu_si256(
+                    group.as_mut_ptr().add(4 * half).cast(),
+                    _mm256_add_epi64(last, sums),
+                );
+                last = _mm256_add_epi64(last, _mm256_permute4x64_epi64::<0xff>(sums));
+            }
+        }
+        sum.last_value = _mm256_extract_epi64::<0>(last);
+    }
+    groups.len()
+}
+
 /// Like [`unpack_sums_64`], for values that are skipped: it only moves `sum` past them.
 #[inline(always)]
 pub fn skip_sums(packed: &[u8], width: usize, sum: &mut RunningSum, groups: usize) -> usize {
@@ -156,30 +216,72 @@ pub fn skip_sums(packed: &[u8], width: usize, sum: &mut RunningSum, groups: usiz
     }
 }
 
-/// A value for each bit of `present`: the next of `dense` if the bit is set, and otherwise zero.
-pub fn spread<T: ArrowNativeType>(dense: &[T], present: &BooleanBuffer) -> Vec<T> {
-    /// For each mask of eight lanes: the lane that each takes its value from, or all ones for none.
-    static SOURCES: [[u32; 8]; 256] = {
-        let (mut table, mut step) = ([[u32::MAX; 8]; 256], 0_usize);
-        while step < 256 * 8 {
-            let (mask, lane) = (step / 8, step % 8);
-            if mask >> lane & 1 == 1 {
-                table[mask][lane] = (mask % (1 << lane)).count_ones();
-            }
-            step += 1;
+/// For each mask of the values in a vector, of which each takes `lanes`: the permutation that moves those
+/// with a set bit to the front, or with `spreads` back from there. It marks the others' lanes by their sign.
+const fn permutations<const MASKS: usize>(lanes: usize, spreads: bool) -> [[u32; 8]; MASKS] {
+    let (mut table, mut step) = ([[0; 8]; MASKS], 0);
+    while step < MASKS * 8 {
+        let (mask, lane) = (step / 8, step % 8);
+        let is_set = mask >> (lane / lanes) & 1 == 1;
+        let dense = (mask % (1 << (lane / lanes))).count_ones() as usize * lanes + lane % lanes;
+        if spreads {
+            table[mask][lane] = dense as u32 | (!is_set as u32) << 31;
+        } else if is_set {
+            table[mask][dense] = lane as u32;
         }
-        table
-    };
-    /// Each bit of the index twice.
-    const DOUBLED: [u8; 16] =
-        [0, 3, 12, 15, 48, 51, 60, 63, 192, 195, 204, 207, 240, 243, 252, 255];
+        step += 1;
+    }
+    table
+}
+
+/// The row of [`permutations`] for the lowest bits of `mask`, and values of 4, 8 or 16 bytes.
+#[inline(always)]
+fn permutation<T, const SPREADS: bool>(mask: u64) -> __m256i {
+    load(match size_of::<T>() {
+        4 => &(const { &permutations::<256>(1, SPREADS) })[mask as usize % 256],
+        8 => &(const { &permutations::<16>(2, SPREADS) })[mask as usize % 16],
+        _ => &(const { &permutations::<4>(4, SPREADS) })[mask as usize % 4],
+    })
+}
+
+/// Writes those of `values` whose bit in `mask` is set to the front of `out`, and returns their count.
+/// It may overwrite the rest of `out` with other values.
+#[inline]
+pub fn compress<T: ArrowNativeType>(
+    values: &[T],
+    mask: impl Iterator<Item = u64>,
+    out: &mut [MaybeUninit<T>],
+) -> usize {
+    let (a_vector, mut count) = (32 / size_of::<T>(), 0);
+    for (values, mut word) in values.chunks(64).zip(mask) {
+        let room = &mut out[count..];
+        if values.len() < 64 || room.len() < 64 || ![4, 8, 16].contains(&size_of::<T>()) {
+            count += portable::compress(values, [word].into_iter(), room);
+            continue;
+        }
+        count += word.count_ones() as usize;
+        let mut next = room.as_mut_ptr();
+        for at in 0..64 / a_vector {
+            // SAFETY: each step moves `next` by at most a vector, so all stores stay within 64 values.
+            unsafe {
+                let loaded = _mm256_loadu_si256(values.as_ptr().add(at * a_vector).cast());
+                let moved = _mm256_permutevar8x32_epi32(loaded, permutation::<T, false>(word));
+                _mm256_storeu_si256(next.cast(), moved);
+                next = next.add((word % (1 << a_vector)).count_ones() as usize);
+            }
+            word >>= a_vector;
+        }
+    }
+    count
+}
+
+/// A value for each bit of `present`: the next of `dense` if the bit is set. Otherwise a value of up to
+/// eight bytes repeats a neighbour, so that the range of all is that of `dense`, and a wider one is zero.
+pub fn spread<T: ArrowNativeType>(dense: &[T], present: &BooleanBuffer) -> Vec<T> {
     if ![4, 8, 16].contains(&size_of::<T>()) {
         return portable::spread(dense, present);
     }
-    let a_vector = 32 / size_of::<T>();
-    let lanes_of = |bits: u8| {
-        (0..(8 / a_vector).ilog2()).fold(bits, |bits, _| DOUBLED[usize::from(bits % 16)])
-    };
+    let (a_vector, last) = (32 / size_of::<T>(), dense.last().copied().unwrap_or_default());
     let words = present.len().div_ceil(64);
     let (mut values, mut rest) = (Vec::<T>::with_capacity(64 * words), dense);
     let (mut out, mut padded) = (values.as_mut_ptr(), [T::default(); 64]);
@@ -187,6 +289,7 @@ pub fn spread<T: ArrowNativeType>(dense: &[T], present: &BooleanBuffer) -> Vec<T
         let source = match rest.first_chunk() {
             Some(source) => source,
             None => {
+                padded.fill(last);
                 padded[..rest.len()].copy_from_slice(rest);
                 &padded
             }
@@ -198,9 +301,12 @@ pub fn spread<T: ArrowNativeType>(dense: &[T], present: &BooleanBuffer) -> Vec<T
             // SAFETY: each step moves `next` by at most a vector, so all loads stay within the 64
             // values of `source`. Each word stores 64 values, for which `values` has room.
             unsafe {
-                let lanes = load(&SOURCES[usize::from(lanes_of(bits))]);
+                let lanes = permutation::<T, true>(word);
                 let moved = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(next.cast()), lanes);
-                let kept = _mm256_andnot_si256(_mm256_srai_epi32::<31>(lanes), moved);
+                let kept = match size_of::<T>() {
+                    16 => _mm256_andnot_si256(_mm256_srai_epi32::<31>(lanes), moved),
+                    _ => moved,
+                };
                 _mm256_storeu_si256(out.cast(), kept);
                 (next, out) = (next.add(bits.count_ones() as usize), out.add(a_vector));
             }
@@ -242,6 +348,45 @@ pub fn bits_at(bitmap: &[u8], places: &[u32; 64]) -> u64 {
         _mm256_movemask_ps(_mm256_castsi256_ps(signs)) as u64
     };
     places.as_chunks().0.iter().rfold(0, |word, places| word << 8 | eight(places))
+}
+
+/// As [`bits_at`], for a bitmap of one vector or four, whose `last` bit is given. It needs no gather.
+#[inline(always)]
+pub fn bits_in_vectors<const N: usize>(
+    bitmap: &[[u8; 32]; N],
+    last: u32,
+    places: &[u32; 64],
+) -> u64 {
+    // SAFETY: each part of the bitmap has 32 bytes.
+    let eight = |places: &[u32; 8]| unsafe {
+        let places = _mm256_min_epu32(load(places), _mm256_set1_epi32(last as i32));
+        let words_of = |part: usize| {
+            let words = _mm256_loadu_ps(bitmap[part % N].as_ptr().cast());
+            _mm256_permutevar8x32_ps(words, _mm256_srli_epi32::<5>(places))
+        };
+        let [is_odd, is_high] = [_mm256_slli_epi32::<23>(places), _mm256_slli_epi32::<22>(places)];
+        let either = |low, high, mask| _mm256_blendv_ps(low, high, _mm256_castsi256_ps(mask));
+        let half = |first| either(words_of(first), words_of(first + 1), is_odd);
+        let words = if N == 1 { words_of(0) } else { either(half(0), half(2), is_high) };
+        let shifts = _mm256_andnot_si256(places, _mm256_set1_epi32(31));
+        let signs = _mm256_sllv_epi32(_mm256_castps_si256(words), shifts);
+        _mm256_movemask_ps(_mm256_castsi256_ps(signs)) as u64
+    };
+    places.as_chunks().0.iter().rfold(0, |word, places| word << 8 | eight(places))
+}
+
+/// Those of `bits` that are under `mask`, moved to the low end.
+#[inline(always)]
+pub fn extract_bits(bits: u64, mask: u64) -> u64 {
+    // SAFETY: it takes no pointer, and the processor has BMI2.
+    unsafe { _pext_u64(bits, mask) }
+}
+
+/// The lowest of `bits`, moved to the places of `mask`.
+#[inline(always)]
+pub fn deposit_bits(bits: u64, mask: u64) -> u64 {
+    // SAFETY: it takes no pointer, and the processor has BMI2.
+    unsafe { _pdep_u64(bits, mask) }
 }
 
 /// The value at each of `rows`, for values of 32 bits. A row beyond the end gets the last value.

@@ -1,5 +1,7 @@
 //! The functions of `avx2.rs`, which describes them, for any processor.
 
+use std::mem::MaybeUninit;
+
 use arrow::buffer::BooleanBuffer;
 
 use super::{RunningSum, UUID_DIGITS};
@@ -30,10 +32,57 @@ pub fn skip_sums(_: &[u8], _: usize, _: &mut RunningSum, _: usize) -> usize {
     0
 }
 
+pub fn unpack_wide_sums(_: &[u8], _: usize, _: &mut RunningSum, _: &mut [[i64; 8]]) -> usize {
+    0
+}
+
+pub fn compress<T: Copy>(
+    values: &[T],
+    mask: impl Iterator<Item = u64>,
+    out: &mut [MaybeUninit<T>],
+) -> usize {
+    let mut count = 0;
+    for (values, mut word) in values.chunks(64).zip(mask) {
+        while word != 0 {
+            out[count].write(values[word.trailing_zeros() as usize]);
+            (count, word) = (count + 1, word & (word - 1));
+        }
+    }
+    count
+}
+
 pub fn spread<T: Copy + Default>(dense: &[T], present: &BooleanBuffer) -> Vec<T> {
-    let mut values = vec![T::default(); present.len()];
-    present.set_indices().zip(dense).for_each(|(row, &value)| values[row] = value);
-    values
+    let mut next = 0;
+    let value = |is_present: bool| {
+        let value = dense.get(next).or(dense.last()).filter(|_| is_present || size_of::<T>() <= 8);
+        next += usize::from(is_present);
+        value.copied().unwrap_or_default()
+    };
+    present.iter().map(value).collect()
+}
+
+pub fn extract_bits(bits: u64, mut mask: u64) -> u64 {
+    (0..mask.count_ones()).fold(0, |all, at| {
+        let bit = bits >> mask.trailing_zeros() & 1;
+        mask &= mask - 1;
+        all | bit << at
+    })
+}
+
+pub fn deposit_bits(bits: u64, mut mask: u64) -> u64 {
+    (0..mask.count_ones()).fold(0, |all, at| {
+        let bit = (bits >> at & 1) << mask.trailing_zeros();
+        mask &= mask - 1;
+        all | bit
+    })
+}
+
+pub fn bits_in_vectors<const N: usize>(
+    bitmap: &[[u8; 32]; N],
+    last: u32,
+    places: &[u32; 64],
+) -> u64 {
+    bits_at(&bitmap.as_flattened()[..=last as usize / 8], places)
 }
 
 /// One multiplication gathers eight bytes into eight bits.

@@ -42,6 +42,37 @@ fn every_width_and_length_unpacks_as_bit_by_bit() {
 }
 
 #[test]
+fn wide_differences_are_summed_as_bit_by_bit() {
+    for (width, seed) in (0..=64).flat_map(|width| (0..8).map(move |it| (width, it))) {
+        let byte = |at| if seed == 0 { u8::MAX } else { absorb(seed << 20, at) as u8 };
+        let packed = Vec::from_iter((0..3 * width as u64 + 16).map(byte));
+        let (mut value, least) = (absorb(seed, 1) as i64, absorb(seed, 2) as i64);
+        let (mut sum, mut groups) =
+            (RunningSum { last_value: value, least_difference: least }, [[0; 8]; 3]);
+        assert_eq!(unpack_wide_sums(&packed[1..], width, &mut sum, &mut groups), 0);
+        let count = unpack_wide_sums(&packed, width, &mut sum, &mut groups);
+        assert_eq!(count == 3, cfg!(target_feature = "avx2") && width <= 56);
+        for (at, &found) in groups[..count].as_flattened().iter().enumerate() {
+            let bit = |bit: usize| i64::from(packed[bit / 8] >> (bit % 8) & 1);
+            let number =
+                (at * width..(at + 1) * width).rfold(0, |all, place| all << 1 | bit(place));
+            value = value.wrapping_add(least).wrapping_add(number);
+            assert_eq!(found, value);
+        }
+        assert_eq!(sum.last_value, value);
+    }
+}
+
+#[test]
+fn bits_move_under_a_mask_as_on_any_processor() {
+    for seed in 0..2000 {
+        let (bits, mask) = (absorb(seed, 0), [0, !0, absorb(seed, 1)][seed.min(2) as usize]);
+        assert_eq!(extract_bits(bits, mask), portable::extract_bits(bits, mask));
+        assert_eq!(deposit_bits(bits, mask), portable::deposit_bits(bits, mask));
+    }
+}
+
+#[test]
 fn skipping_many_of_the_widest_differences_loses_no_carry() {
     let mut sum = RunningSum { last_value: 0, least_difference: 1 };
     let count = skip_sums(&[u8::MAX; 4096], 25, &mut sum, 100);
