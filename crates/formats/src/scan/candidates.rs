@@ -2,20 +2,41 @@
 //!
 //! A column is decoded when it is first needed, and only for the rows that are candidates then.
 
+use std::cell::LazyCell;
+
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 
 use super::Shape;
 use super::row_list::RowList;
-use pivotwell_operators::join::Picker;
+use pivotwell_operators::join::{Picker, pick_by_mask};
 use pivotwell_operators::narrow_form::{for_next_step, narrow_batch, widen};
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::bits::set_offsets;
 
+/// Fewer survivors than one in this many are picked one by one.
+const PICKED_BELOW_ONE_IN: usize = 8;
+
 /// Decodes one of the scan's fields for some rows.
-pub(super) type Decode<'a> = &'a mut dyn FnMut(usize, &RowList) -> Result<ArrayRef>;
+pub(super) trait Decode {
+    fn read(&mut self, field: usize, rows: &RowList) -> Result<ArrayRef>;
+
+    /// Only the values that are not NULL, and which of the rows have those. `None` if it read nothing.
+    fn read_present(&mut self, _: usize, _: &RowList) -> Result<Option<(ArrayRef, BooleanBuffer)>> {
+        Ok(None)
+    }
+}
+
+/// For rows that come with all of their columns.
+pub(super) struct Decoded;
+
+impl Decode for Decoded {
+    fn read(&mut self, field: usize, _: &RowList) -> Result<ArrayRef> {
+        internal_err!("field {field} is not read")
+    }
+}
 
 pub(super) struct Candidates<'a> {
     pub rows: RowList,
@@ -26,11 +47,11 @@ pub(super) struct Candidates<'a> {
     /// Which candidates survive, unless all do.
     passing: Option<BooleanBuffer>,
     pub survivors: usize,
-    decode: Decode<'a>,
+    decode: &'a mut dyn Decode,
 }
 
 impl<'a> Candidates<'a> {
-    pub fn new(rows: RowList, stored: Vec<Option<ArrayRef>>, decode: Decode<'a>) -> Self {
+    pub fn new(rows: RowList, stored: Vec<Option<ArrayRef>>, decode: &'a mut dyn Decode) -> Self {
         let (expanded, survivors) = (vec![None; stored.len()], rows.len());
         Self { rows, stored, expanded, passing: None, survivors, decode }
     }
@@ -53,20 +74,37 @@ impl<'a> Candidates<'a> {
     /// Makes the survivors the only candidates. Says whether that changed anything.
     pub fn compact(&mut self) -> Result<bool> {
         let Some(passing) = self.passing.take() else { return Ok(false) };
-        let offsets = set_offsets(&passing);
-        self.rows = self.rows.select(&offsets);
+        let offsets = LazyCell::new(|| set_offsets(&passing));
+        self.rows = self.rows.select(&passing, self.survivors);
         self.expanded.fill(None);
         for column in self.stored.iter_mut().flatten() {
-            *column = Picker::Scattered { rows: &offsets, present: None }.pick(column)?;
+            let are_many = self.survivors * PICKED_BELOW_ONE_IN >= passing.len();
+            *column = match are_many.then(|| pick_by_mask(column, &passing)).flatten() {
+                Some(picked) => picked,
+                None => Picker::Scattered { rows: &offsets, present: None }.pick(column)?,
+            };
         }
         Ok(true)
+    }
+
+    /// Decodes `field`, and rejects the rows in which it is NULL, if that saves making room for the NULLs.
+    pub fn drop_nulls(&mut self, field: usize) -> Result<()> {
+        if self.stored[field].is_none()
+            && self.passing.is_none()
+            && let Some((values, present)) = self.decode.read_present(field, &self.rows)?
+        {
+            self.keep(present);
+            self.compact()?;
+            self.stored[field] = Some(values);
+        }
+        Ok(())
     }
 
     /// The candidates' values of one field, perhaps in stored form.
     pub fn stored(&mut self, field: usize) -> Result<ArrayRef> {
         let column = match self.stored[field].take() {
             Some(column) => column,
-            None => (self.decode)(field, &self.rows)?,
+            None => self.decode.read(field, &self.rows)?,
         };
         Ok(self.stored[field].insert(column).clone())
     }

@@ -4,11 +4,13 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use pivotwell_protocol::Error;
 
 use super::binding::{self, Stored};
+use super::candidates::Decode;
 use super::claims::Claims;
 use super::conform::conform;
 use super::files::{OpenFile, fail};
@@ -16,7 +18,7 @@ use super::flat::FlatColumn;
 use super::library_column::LibraryColumn;
 use super::prune::Wanted;
 use super::row_list::{RowList, UnreadRows};
-use super::{Shape, infinity, julian, positions};
+use super::{Rules, Shape, infinity, julian, positions};
 use crate::pandas::check_is_no_period;
 use pivotwell_operators::narrow_form::widen;
 use pivotwell_runtime::batch::change_deeply;
@@ -120,15 +122,33 @@ impl Columns {
             Decoder::Library(column) => as_meant(checked(column.read(rows, file)?)?)?,
             Decoder::Flat(flat) => {
                 let column = checked(file.handle.decode(|| flat.read(rows))?)?;
-                let is_as_written = !data_type.is_floating()
-                    && file.binding.calendars[field].is_empty()
-                    && unproven.is_none();
-                match flat.data_type() == data_type && is_as_written {
+                match is_as_written(flat, data_type, file, field) {
                     true => column,
                     false => as_meant(widen(&column, flat.data_type())?)?,
                 }
             }
         })
+    }
+
+    /// As [`FlatColumn::read_present`]. `None`, with nothing read, if the field has NULLs to check.
+    fn read_present(
+        &mut self,
+        field: usize,
+        rows: &RowList,
+        file: &OpenFile,
+        shape: &Shape,
+    ) -> Result<Option<(ArrayRef, BooleanBuffer)>> {
+        let data_type = shape.scan.fields.field(field).data_type();
+        let Some((Decoder::Flat(flat), None)) = &mut self.open[field] else { return Ok(None) };
+        if !is_as_written(flat, data_type, file, field)
+            || file.binding.rules[field] != Rules::default()
+        {
+            return Ok(None);
+        }
+        let (values, present) = file.handle.decode(|| flat.read_present(rows))?;
+        let name = file.binding.stored.columns.field(field).name();
+        infinity::refuse(&values, data_type, name, file).map_err(fail)?;
+        Ok(Some((values, present)))
     }
 
     fn decoder(
@@ -153,6 +173,31 @@ impl Columns {
         let rows = self.wanted.starting_at(first_rows.span().start);
         let open = || LibraryColumn::open(file, self.row_group, root, rows, shape);
         Ok(Decoder::Library(Box::new(handle.decode(open)?)))
+    }
+}
+
+/// Whether the values of `field` need no conversion.
+fn is_as_written(flat: &FlatColumn, wanted: &DataType, file: &OpenFile, field: usize) -> bool {
+    flat.data_type() == wanted
+        && !wanted.is_floating()
+        && file.binding.calendars[field].is_empty()
+        && file.binding.unproven[field].is_none()
+}
+
+/// The columns as a batch's candidates read them.
+pub(super) struct Reader<'a>(pub &'a mut Columns, pub &'a OpenFile, pub &'a Shape);
+
+impl Decode for Reader<'_> {
+    fn read(&mut self, field: usize, rows: &RowList) -> Result<ArrayRef> {
+        self.0.read(field, rows, self.1, self.2)
+    }
+
+    fn read_present(
+        &mut self,
+        field: usize,
+        rows: &RowList,
+    ) -> Result<Option<(ArrayRef, BooleanBuffer)>> {
+        self.0.read_present(field, rows, self.1, self.2)
     }
 }
 

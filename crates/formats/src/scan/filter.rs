@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::Transformed;
@@ -49,6 +49,8 @@ pub(super) struct Filter {
     evaluation_cost: u32,
     /// Of a row, in the last batch.
     pub cost: u32,
+    /// Known once it has met NULLs, if it is movable and reads one column.
+    pub rejects_nulls: Option<bool>,
     /// The last dictionary that it was asked about.
     known: Option<(ArrayRef, Option<Verdicts>)>,
 }
@@ -79,6 +81,7 @@ impl Filter {
             predicate: rebound.data,
             joined: 1,
             evaluation_cost: cost,
+            rejects_nulls: None,
             known: None,
             fields,
             schema,
@@ -106,6 +109,12 @@ impl Filter {
     pub fn test(&mut self, candidates: &mut Candidates<'_>) -> Result<BooleanBuffer> {
         if let (&[field], false) = (&self.fields[..], self.is_volatile) {
             let values = candidates.stored(field)?;
+            if self.rejects_nulls.is_none() && self.is_movable && values.null_count() > 0 {
+                let null = new_null_array(self.schema.field(0).data_type(), 1);
+                let passing =
+                    self.evaluate(&RecordBatch::try_new(self.schema.clone(), vec![null])?);
+                self.rejects_nulls = Some(passing.is_ok_and(|it| !it.value(0)));
+            }
             if let Some(passing) = self.look_up(&values).or_else(|| self.range?.test(&values)) {
                 self.cost = QUICK_COST;
                 return Ok(passing);

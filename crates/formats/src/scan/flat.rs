@@ -13,7 +13,8 @@ mod views;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, new_empty_array};
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, new_empty_array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
@@ -88,6 +89,21 @@ impl<R: ChunkReader + Clone> FlatColumn<R> {
 
     /// `rows` come after all that were read before.
     pub fn read(&mut self, rows: &RowList) -> Result<ArrayRef> {
+        self.collect(rows, |_| {})
+    }
+
+    /// The same, but only the values that are not NULL, and which of the rows have those.
+    pub fn read_present(&mut self, rows: &RowList) -> Result<(ArrayRef, BooleanBuffer)> {
+        let mut present = BooleanBufferBuilder::new(rows.len());
+        let values = self.collect(rows, |values| present.append_buffer(&values.drop_nulls()))?;
+        Ok((values, present.finish()))
+    }
+
+    fn collect(
+        &mut self,
+        rows: &RowList,
+        mut before_finish: impl FnMut(&mut Values),
+    ) -> Result<ArrayRef> {
         let (mut rest, mut parts) = (rows.clone(), Vec::new());
         let (mut values, mut is_coded) = (Values::new(rows.len()), false);
         while rest.len() > 0 {
@@ -98,7 +114,8 @@ impl<R: ChunkReader + Clone> FlatColumn<R> {
             };
             // A writer gives up on a dictionary that grows too large.
             if page.is_coded() != is_coded {
-                let earlier = std::mem::replace(&mut values, Values::new(rest.len()));
+                let mut earlier = std::mem::replace(&mut values, Values::new(rest.len()));
+                before_finish(&mut earlier);
                 if !earlier.present.is_empty() {
                     parts.push(widen(&self.finish(earlier, is_coded)?, &self.data_type)?);
                 }
@@ -107,6 +124,7 @@ impl<R: ChunkReader + Clone> FlatColumn<R> {
             }
             page.read(&rest.split_before(self.next_page_row), &self.plain, &mut values)?;
         }
+        before_finish(&mut values);
         let last = self.finish(values, is_coded)?;
         if parts.is_empty() {
             return Ok(last);

@@ -59,7 +59,7 @@ impl LibraryColumn {
 
     /// `wanted` is not empty. It is among the rows that this was opened for, and after all that were read.
     pub fn read(&mut self, wanted: &RowList, file: &OpenFile) -> Result<ArrayRef> {
-        let (mut rest, mut parts) = (wanted.clone(), Vec::new());
+        let (mut rest, mut parts) = (wanted.unmasked(), Vec::new());
         while rest.len() > 0 {
             let own = rest.split_before(self.rows.span().end);
             if own.len() == 0 {

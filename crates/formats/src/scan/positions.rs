@@ -31,7 +31,7 @@ pub(super) fn of_rows(first: u64, rows: &RowList) -> Int64Array {
     let position = |row: u32| first.wrapping_add(row.into()) as i64;
     Int64Array::from(match rows {
         RowList::Range(rows) => rows.clone().map(position).collect::<Vec<_>>(),
-        RowList::Listed(rows) => rows.iter().copied().map(position).collect(),
+        _ => rows.to_vec().into_iter().map(position).collect(),
     })
 }
 

@@ -11,11 +11,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use datafusion::common::{Result, internal_err};
+use datafusion::common::Result;
 use datafusion::physical_expr::PhysicalExpr;
 
 use super::Scan;
-use super::candidates::Candidates;
+use super::candidates::{Candidates, Decoded};
 use super::filter::{Filter, QUICK_COST};
 use super::row_list::RowList;
 
@@ -66,8 +66,8 @@ impl RowFilter {
         rows: usize,
         output: &SchemaRef,
     ) -> Result<RecordBatch> {
-        let mut missing = |field, _: &RowList| internal_err!("field {field} is not read");
-        let mut candidates = Candidates::new(RowList::Range(0..rows as u32), columns, &mut missing);
+        let mut decoded = Decoded;
+        let mut candidates = Candidates::new(RowList::Range(0..rows as u32), columns, &mut decoded);
         self.filter(&mut candidates)?;
         candidates.batch(&self.scan.output, output)
     }
@@ -91,6 +91,12 @@ impl RowFilter {
             };
             if filter.catches_errors || before * 100 < candidates.rows.len() * percent {
                 candidates.compact()?;
+            }
+            if filter.rejects_nulls == Some(true) {
+                candidates.drop_nulls(filter.fields[0])?;
+            }
+            if candidates.survivors == 0 {
+                break;
             }
             // A failure to decode is not a matter of rejected rows, and is not tried again.
             filter.fields.iter().try_for_each(|&field| candidates.stored(field).map(drop))?;

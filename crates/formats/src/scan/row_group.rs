@@ -12,7 +12,7 @@ use datafusion::common::Result;
 
 use super::Shape;
 use super::candidates::Candidates;
-use super::columns::Columns;
+use super::columns::{Columns, Reader};
 use super::files::OpenFile;
 use super::prune::Wanted;
 use super::row_filter::RowFilter;
@@ -73,7 +73,7 @@ impl RowGroupScan {
         }
         let rows = self.unfiltered.take(shape.batch_rows);
         let (filtered, undecoded) = (rows.len(), vec![None; shape.scan.fields.fields().len()]);
-        let mut decode = |field, rows: &RowList| self.columns.read(field, rows, file, shape);
+        let mut decode = Reader(&mut self.columns, file, shape);
         let mut survivors = Candidates::new(rows, undecoded, &mut decode);
         row_filter.filter(&mut survivors)?;
         let are_many = survivors.rows.len() * COALESCE_BELOW_ONE_IN >= filtered;
@@ -108,7 +108,7 @@ impl RowGroupScan {
         for (&field, column) in self.held_fields.iter().zip(held.columns()) {
             decoded[field] = Some(column.clone());
         }
-        let mut decode = |field, rows: &RowList| self.columns.read(field, rows, file, shape);
+        let mut decode = Reader(&mut self.columns, file, shape);
         Candidates::new(rows, decoded, &mut decode).output(shape)
     }
 }

@@ -4,17 +4,26 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, UInt32Array};
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::take;
 use arrow::error::ArrowError;
 use parquet::arrow::arrow_reader::RowSelection;
-use pivotwell_runtime::gather::gather_32;
+use pivotwell_runtime::bits::{bits_into, set_offsets, values_where};
 
 #[derive(Clone, Debug)]
 pub(super) enum RowList {
     Range(Range<u32>),
     Listed(ScalarBuffer<u32>),
+    /// A bit for each row from `first` on, of which `count` are set.
+    Masked {
+        first: u32,
+        mask: BooleanBuffer,
+        count: usize,
+    },
 }
+
+/// Fewer than one row in this many are listed. More are picked faster by a mask.
+const LISTED_BELOW_ONE_IN: usize = 4;
 
 impl From<Vec<u32>> for RowList {
     fn from(rows: Vec<u32>) -> Self {
@@ -28,14 +37,16 @@ impl RowList {
         match self {
             Self::Range(rows) => rows.len(),
             Self::Listed(rows) => rows.len(),
+            Self::Masked { count, .. } => *count,
         }
     }
 
-    /// From the first row to the last.
+    /// From the first row to the last. That of a mask may be wider.
     pub fn span(&self) -> Range<u32> {
         match self {
             Self::Range(rows) => rows.clone(),
             Self::Listed(rows) => rows.first().zip(rows.last()).map_or(0..0, |it| *it.0..it.1 + 1),
+            Self::Masked { first, mask, .. } => *first..first + mask.len() as u32,
         }
     }
 
@@ -43,7 +54,21 @@ impl RowList {
         match self {
             Self::Range(rows) => all.extend(rows.clone()),
             Self::Listed(rows) => all.extend_from_slice(rows),
+            Self::Masked { first, mask, .. } => {
+                all.extend(set_offsets(mask).iter().map(|at| first + at))
+            }
         }
+    }
+
+    pub fn to_vec(&self) -> Vec<u32> {
+        let mut all = Vec::with_capacity(self.len());
+        self.append_to(&mut all);
+        all
+    }
+
+    /// The same rows, but not as a mask.
+    pub fn unmasked(&self) -> Self {
+        if matches!(self, Self::Masked { .. }) { self.to_vec().into() } else { self.clone() }
     }
 
     /// Removes and returns the rows before `end`.
@@ -59,15 +84,30 @@ impl RowList {
                 *rows = rows.slice(count, rows.len() - count);
                 Self::Listed(front)
             }
+            Self::Masked { first, mask, count } => {
+                let cut = mask.len().min(end.saturating_sub(*first) as usize);
+                let (front, start) = (mask.slice(0, cut), *first);
+                let in_front = if cut == mask.len() { *count } else { front.count_set_bits() };
+                *mask = mask.slice(cut, mask.len() - cut);
+                (*first, *count) = (start + cut as u32, *count - in_front);
+                Self::Masked { first: start, mask: front, count: in_front }
+            }
         }
     }
 
-    /// The rows at these `offsets` in the list.
-    pub fn select(&self, offsets: &[u32]) -> Self {
-        Self::from(match self {
-            Self::Range(rows) => offsets.iter().map(|at| rows.start + at).collect::<Vec<_>>(),
-            Self::Listed(rows) => gather_32(rows, offsets),
-        })
+    /// Those rows whose bit in `kept` is set, which are `count`.
+    pub fn select(&self, kept: &BooleanBuffer, count: usize) -> Self {
+        let (first, mask) = match self {
+            Self::Listed(rows) => return values_where(rows, kept).into(),
+            Self::Range(rows) => (rows.start, kept.clone()),
+            Self::Masked { first, mask, .. } => (*first, bits_into(kept, mask)),
+        };
+        if count * LISTED_BELOW_ONE_IN >= mask.len() {
+            return Self::Masked { first, mask, count };
+        }
+        let mut rows = set_offsets(&mask);
+        rows.iter_mut().for_each(|row| *row += first);
+        rows.into()
     }
 
     /// Of `values`, which has one for each row, those of the rows in `subset`.
@@ -75,6 +115,9 @@ impl RowList {
         let offset = |row: u32| match self {
             Self::Range(rows) => row - rows.start,
             Self::Listed(rows) => rows.partition_point(|&own| own < row) as u32,
+            Self::Masked { first, mask, .. } => {
+                mask.slice(0, (row - first) as usize).count_set_bits() as u32
+            }
         };
         match subset {
             Self::Range(rows) => Ok(values.slice(offset(rows.start) as usize, rows.len())),
@@ -82,6 +125,7 @@ impl RowList {
             Self::Listed(rows) => {
                 take(values, &UInt32Array::from_iter_values(rows.iter().copied().map(offset)), None)
             }
+            Self::Masked { .. } => self.narrow(values, &subset.unmasked()),
         }
     }
 }
@@ -106,6 +150,7 @@ impl UnreadRows {
         Self(match rows {
             RowList::Range(rows) => [rows.clone()].into(),
             RowList::Listed(rows) => rows.iter().map(|&row| row..row + 1).collect(),
+            RowList::Masked { .. } => return Self::of_list(&rows.unmasked()),
         })
     }
 

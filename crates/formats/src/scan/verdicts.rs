@@ -9,7 +9,7 @@ use pivotwell_operators::narrow_form::widen;
 use pivotwell_runtime::bits::where_set;
 
 pub(super) struct Verdicts {
-    /// A bit for each code, and spare bytes, since a vector gathers four at a time.
+    /// A bit for each code.
     by_code: Vec<u8>,
     /// Set if it is the same for every code.
     unanimous: Option<bool>,
@@ -27,7 +27,7 @@ impl Verdicts {
         let of_null = test(new_null_array(data_type, 1)).ok()?.value(0);
         let count = passing.count_set_bits();
         let unanimous = (count == 0 || count == passing.len()).then_some(count > 0);
-        let by_code = [passing.sliced().as_slice(), &[0; 4]].concat();
+        let by_code = passing.sliced()[..passing.len().div_ceil(8)].to_vec();
         Some(Self { by_code, unanimous, of_null })
     }
 

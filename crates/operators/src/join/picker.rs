@@ -7,11 +7,11 @@ use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, Decimal128Array, DictionaryArray, GenericByteViewArray,
     UInt8Array, UInt32Array, make_array, new_null_array,
 };
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, UInt32Type};
 use datafusion::common::Result;
-use pivotwell_runtime::bits::{where_set, where_true};
+use pivotwell_runtime::bits::{bits_where, values_where, where_set, where_true};
 use pivotwell_runtime::gather::{gather, gather_32};
 use pivotwell_runtime::uuids;
 
@@ -189,4 +189,27 @@ impl<'a> Picker<'a> {
             }
         }
     }
+}
+
+/// The rows of `column` whose bit in `mask` is set. `None` unless vectors can move its values.
+pub fn pick_by_mask(column: &ArrayRef, mask: &BooleanBuffer) -> Option<ArrayRef> {
+    if let Some(coded) = column.as_dictionary_opt::<UInt32Type>() {
+        let codes = pick_by_mask(&(Arc::new(coded.keys().clone()) as ArrayRef), mask)?;
+        let (codes, values) = (codes.as_primitive().clone(), coded.values().clone());
+        // SAFETY: each code that is not NULL is one of the same dictionary's.
+        return Some(Arc::new(unsafe {
+            DictionaryArray::<UInt32Type>::new_unchecked(codes, values)
+        }));
+    }
+    let (own, data) = (column.data_type(), column.to_data());
+    let (width, values): (_, Buffer) = match own.primitive_width()? {
+        4 => (4, values_where(&data.buffer::<u32>(0)[..data.len()], mask).into()),
+        8 if !matches!(own, DataType::Interval(_)) => {
+            (8, values_where(&data.buffer::<u64>(0)[..data.len()], mask).into())
+        }
+        _ => return None,
+    };
+    let nulls = column.nulls().map(|nulls| NullBuffer::new(bits_where(nulls.inner(), mask)));
+    let picked = ArrayData::builder(own.clone()).len(values.len() / width).add_buffer(values);
+    picked.nulls(nulls).build().ok().map(make_array)
 }

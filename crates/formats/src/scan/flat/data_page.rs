@@ -1,5 +1,7 @@
 //! One page of a flat column. It turns rows into the places of their values, since a NULL has none.
 
+use std::cell::OnceCell;
+
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::{Buf, Bytes};
@@ -12,7 +14,7 @@ use super::values::{Body, Picks, Plain, Values};
 use super::{Result, damaged};
 use crate::scan::hybrid::Hybrid;
 use crate::scan::row_list::RowList;
-use pivotwell_runtime::bits::where_true;
+use pivotwell_runtime::bits::{bits_where, values_where, where_true};
 
 pub(super) struct DataPage {
     /// In its row group.
@@ -38,9 +40,10 @@ impl Present {
         Self { words: words.collect(), bits }
     }
 
+    /// Twice the values before `row`, and one more if it has a value. A page has fewer than 2^31.
     #[inline(always)]
-    fn has(&self, row: u32) -> bool {
-        self.words[row as usize / 64].0 >> (row % 64) & 1 == 1
+    fn place(&self, row: u32) -> u32 {
+        2 * self.values_before(row) + (self.words[row as usize / 64].0 >> (row % 64) & 1) as u32
     }
 
     #[inline(always)]
@@ -101,8 +104,18 @@ impl DataPage {
             skip: (start - passed) as usize,
             count: (end - start) as usize,
         };
-        let mut offsets = Vec::new();
+        let (mut offsets, of_values) = (Vec::new(), OnceCell::new());
         let (picks, present) = match (rows, &self.present) {
+            (RowList::Masked { first: start, mask, count }, None) => {
+                self.skip_to(start - first, plain, values)?;
+                (Picks::Mask(mask, *count), None)
+            }
+            (RowList::Masked { first: start, mask, .. }, Some(present)) => {
+                let bits = present.bits.slice((start - first) as usize, mask.len());
+                self.skip_to(present.values_before(start - first), plain, values)?;
+                let own = of_values.get_or_init(|| bits_where(mask, &bits));
+                (Picks::Mask(own, own.count_set_bits()), Some(bits_where(&bits, mask)))
+            }
             (RowList::Range(rows), None) => (run(rows.start - first, rows.end - first), None),
             (RowList::Range(rows), Some(present)) => {
                 let [start, end] =
@@ -117,13 +130,11 @@ impl DataPage {
                 (Picks::Offsets(&offsets), None)
             }
             (RowList::Listed(rows), Some(present)) => {
-                offsets.resize(rows.len(), 0);
-                let count = rows.iter().fold(0, |count, row| {
-                    offsets[count] = present.values_before(row - first) - passed;
-                    count + usize::from(present.has(row - first))
-                });
-                let bits = where_true(rows, |row| present.has(row - first));
-                (Picks::Offsets(&offsets[..count]), Some(bits))
+                let places = Vec::from_iter(rows.iter().map(|row| present.place(row - first)));
+                let bits = where_true(&places, |place| place % 2 == 1);
+                offsets = values_where(&places, &bits);
+                offsets.iter_mut().for_each(|place| *place = *place / 2 - passed);
+                (Picks::Offsets(&offsets), Some(bits))
             }
         };
         match present.filter(|_| picks.count() < rows.len()) {
@@ -131,7 +142,20 @@ impl DataPage {
             None => values.present.append_n_non_nulls(rows.len()),
         }
         self.values_passed += picks.passed() as u32;
-        values.read(&mut self.body, plain, picks)
+        match picks {
+            Picks::Mask(mask, count) if count == mask.len() => {
+                values.read(&mut self.body, plain, Picks::Run { skip: 0, count })
+            }
+            _ => values.read(&mut self.body, plain, picks),
+        }
+    }
+
+    /// Passes all values before the one with this number.
+    fn skip_to(&mut self, value: u32, plain: &Plain, values: &mut Values) -> Result<()> {
+        match (value - std::mem::replace(&mut self.values_passed, value)) as usize {
+            0 => Ok(()),
+            skip => values.read(&mut self.body, plain, Picks::Run { skip, count: 0 }),
+        }
     }
 }
 

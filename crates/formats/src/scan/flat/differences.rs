@@ -12,7 +12,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use pivotwell_runtime::simd::{RunningSum as Sum, skip_sums, unpack_sums_32, unpack_sums_64};
+use pivotwell_runtime::simd::{
+    RunningSum as Sum, skip_sums, unpack_sums_32, unpack_sums_64, unpack_wide_sums,
+};
 
 use super::{Result, damaged};
 use crate::thrift::{signed, varint, varint_of_slice};
@@ -66,7 +68,10 @@ impl Integer for i64 {
         sum: &mut Sum,
         to: &mut [[Self; GROUP]],
     ) -> usize {
-        unpack_sums_64(packed, width, sum, to)
+        match unpack_sums_64(packed, width, sum, to) {
+            0 => unpack_wide_sums(packed, width, sum, to),
+            done => done,
+        }
     }
 }
 

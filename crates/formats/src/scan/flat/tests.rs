@@ -136,6 +136,50 @@ fn nearly_all_rows_and_nearly_none_are_those_that_were_written() {
 }
 
 #[test]
+fn rows_under_masks_are_those_that_were_written_with_or_without_their_nulls() {
+    for seed in 0..300 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (batch, file, footer) = random_file(random);
+        for (root, written) in batch.columns().iter().enumerate() {
+            let mut column =
+                FlatColumn::open(&file, &footer, 0, root, usize::MAX).unwrap().unwrap();
+            let mut at = random.random_range(0..50);
+            while at < ROWS as u32 {
+                let end = (at + random.random_range(1..1500)).min(ROWS as u32);
+                let mut rows = RowList::Range(at..end);
+                for _ in 0..random.random_range(0..3) {
+                    let share = [0.1, 0.5, 0.7, 0.99][random.random_range(0..4)];
+                    let kept =
+                        BooleanBuffer::collect_bool(rows.len(), |_| random.random_bool(share));
+                    let expected = Vec::from_iter(kept.set_indices().map(|it| it as u32));
+                    let expected = pivotwell_runtime::gather::gather_32(&rows.to_vec(), &expected);
+                    rows = rows.select(&kept, expected.len());
+                    assert_eq!(rows.to_vec(), expected);
+                }
+                at = end + random.random_range(0..3) * random.random_range(0..200);
+                if rows.len() == 0 {
+                    continue;
+                }
+                let expected = take(written, &UInt32Array::from(rows.to_vec()), None).unwrap();
+                let mut expected = cast(&expected, column.data_type()).unwrap();
+                let read = match random.random() {
+                    true => column.read(&rows).unwrap(),
+                    false => {
+                        let (values, present) = column.read_present(&rows).unwrap();
+                        let has_value = arrow::compute::is_not_null(&expected).unwrap();
+                        assert_eq!(&present, has_value.values());
+                        expected = arrow::compute::filter(&expected, &has_value).unwrap();
+                        values
+                    }
+                };
+                read.to_data().validate_full().unwrap();
+                assert_eq!(&widen(&read, column.data_type()).unwrap(), &expected, "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_damaged_page_gives_an_error_or_a_sound_array() {
     let mut errors = 0;
     for seed in 0..60 {

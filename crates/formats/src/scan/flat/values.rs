@@ -1,14 +1,16 @@
 //! Collects the values of one batch from the pages that have them.
 
+use std::mem::MaybeUninit;
 use std::sync::Arc;
 
 use arrow::array::{
     ArrayData, ArrayRef, BinaryViewArray, DictionaryArray, Int32Array, NullBufferBuilder,
     StringViewArray, UInt32Array, make_array,
 };
-use arrow::buffer::{Buffer, MutableBuffer, NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Int16Type};
 use bytes::Bytes;
+use pivotwell_runtime::bits::set_offsets;
 use pivotwell_runtime::simd;
 
 use super::differences::{Differences, Integer};
@@ -72,12 +74,14 @@ pub(super) enum Picks<'a> {
     },
     /// In ascending order.
     Offsets(&'a [u32]),
+    /// A bit for each value, and how many are set.
+    Mask(&'a BooleanBuffer, usize),
 }
 
 impl Picks<'_> {
     pub fn count(self) -> usize {
         match self {
-            Self::Run { count, .. } => count,
+            Self::Run { count, .. } | Self::Mask(_, count) => count,
             Self::Offsets(offsets) => offsets.len(),
         }
     }
@@ -87,6 +91,7 @@ impl Picks<'_> {
         match self {
             Self::Run { skip, count } => skip + count,
             Self::Offsets(offsets) => offsets.last().map_or(0, |&last| last as usize + 1),
+            Self::Mask(mask, _) => mask.len(),
         }
     }
 }
@@ -131,6 +136,25 @@ fn pick_from_stretches<T: ArrowNativeType>(
     Ok(())
 }
 
+/// Decodes a value for each bit of `mask`, and keeps those whose bit is set.
+fn pick_by_mask<T: ArrowNativeType>(
+    mask: &BooleanBuffer,
+    picked: &mut [T],
+    mut decode: impl FnMut(usize, &mut [T]) -> Result<()>,
+) -> Result<()> {
+    // SAFETY: the layout is the same, and only whole values are written.
+    let mut out = unsafe { &mut *(std::ptr::from_mut(picked) as *mut [MaybeUninit<T>]) };
+    let (mut stretch, words) = ([T::default(); STRETCH], mask.bit_chunks());
+    let mut words = words.iter_padded();
+    for first in (0..mask.len()).step_by(STRETCH) {
+        let stretch = &mut stretch[..STRETCH.min(mask.len() - first)];
+        decode(0, stretch)?;
+        let count = simd::compress(stretch, &mut words, out);
+        out = &mut out[count..];
+    }
+    Ok(())
+}
+
 /// `stretch` begins with the value at the first of `offsets`.
 #[inline(always)]
 fn pick<T: Copy>(stretch: &[T; STRETCH], offsets: &[u32], picked: &mut [T]) {
@@ -145,7 +169,7 @@ fn pick<T: Copy>(stretch: &[T; STRETCH], offsets: &[u32], picked: &mut [T]) {
     if unwanted * 2 * BLOCK > offsets.len() {
         return one_by_one(picked, offsets);
     }
-    // Scattered deletes and weak filters leave out few rows, so most blocks can be copied whole.
+    // Scattered deletes leave out few rows, so most blocks can be copied whole.
     let (picked, offsets) = (picked.as_chunks_mut::<BLOCK>(), offsets.as_chunks::<BLOCK>());
     for (block, offsets) in picked.0.iter_mut().zip(offsets.0) {
         match offsets[BLOCK - 1] - offsets[0] < BLOCK as u32 {
@@ -165,6 +189,7 @@ fn read_differences<T: Integer + ArrowNativeType>(
     match picks {
         Picks::Run { skip, .. } => decode(skip, values),
         Picks::Offsets(offsets) => pick_from_stretches(offsets, values, decode),
+        Picks::Mask(mask, _) => pick_by_mask(mask, values, decode),
     }
 }
 
@@ -176,6 +201,7 @@ fn read_codes(page: &mut Hybrid, picks: Picks<'_>, codes: &mut [u32]) -> Result<
             pick_from_stretches(offsets, codes, decode)
         }
         Picks::Offsets(offsets) => page.pick(offsets, codes),
+        Picks::Mask(mask, _) => pick_by_mask(mask, codes, decode),
     }
 }
 
@@ -215,7 +241,7 @@ impl Values {
         }
     }
 
-    /// `bytes` end with the last of the `picks`.
+    /// `bytes` are those that the `picks` pass.
     fn read_fixed(&mut self, bytes: &[u8], width: usize, plain: &Plain, picks: Picks<'_>) {
         let (dense, most) = (&mut self.dense, self.most_rows * plain.width());
         dense.reserve(most - dense.len());
@@ -230,6 +256,9 @@ impl Values {
             }
             (Plain::BigEndian(..), Picks::Offsets(offsets)) => {
                 dense.extend(offsets.iter().map(|&at| big_endian(at as usize)));
+            }
+            (_, Picks::Mask(mask, _)) => {
+                self.read_fixed(bytes, width, plain, Picks::Offsets(&set_offsets(mask)))
             }
             (_, Picks::Run { skip, .. }) => dense.extend_from_slice(&bytes[skip * width..]),
             (_, Picks::Offsets(offsets)) => {
@@ -281,12 +310,21 @@ impl Values {
         })
     }
 
+    /// Leaves the NULLs out, and returns which rows had none.
+    pub fn drop_nulls(&mut self) -> BooleanBuffer {
+        let rows = self.present.len();
+        let present =
+            self.nulls().map_or_else(|| BooleanBuffer::new_set(rows), NullBuffer::into_inner);
+        self.present.append_n_non_nulls(present.count_set_bits());
+        present
+    }
+
     fn nulls(&mut self) -> Option<NullBuffer> {
         self.present.finish().filter(|nulls| nulls.null_count() > 0)
     }
 }
 
-/// Makes room for the NULLs, which get zeros.
+/// Makes room for the NULLs.
 fn spread<T: ArrowNativeType>(
     dense: ScalarBuffer<T>,
     nulls: &Option<NullBuffer>,

@@ -3,6 +3,7 @@
 use arrow::array::{MAX_INLINE_VIEW_LEN, make_view};
 use arrow::buffer::Buffer;
 use parquet::errors::ParquetError;
+use pivotwell_runtime::bits::set_offsets;
 use pivotwell_runtime::views::{measure, view_of};
 
 use super::values::Picks;
@@ -30,30 +31,38 @@ impl TextBuffers {
         views: &mut [u128],
     ) -> Result<()> {
         let (bytes, index, start) = (page.as_slice(), self.0.len() as u32, *position);
+        let masked;
+        let (skip, offsets) = match picks {
+            Picks::Run { skip, .. } => (skip, None),
+            Picks::Offsets(offsets) => (0, Some(offsets)),
+            Picks::Mask(mask, _) => {
+                masked = set_offsets(mask);
+                (0, Some(&masked[..]))
+            }
+        };
         let mut at = start;
-        match (picks, even_spacing(&bytes[at..], picks.passed())) {
+        match (offsets, even_spacing(&bytes[at..], picks.passed())) {
             (_, Some(spacing)) => {
                 for (view, number) in views.iter_mut().zip(0..) {
-                    let value = match picks {
-                        Picks::Run { skip, .. } => skip + number,
-                        Picks::Offsets(offsets) => offsets[number] as usize,
-                    };
+                    let value = offsets.map_or(skip + number, |offsets| offsets[number] as usize);
                     *view = view_at(bytes, start + value * spacing, index)?.0;
                 }
                 at += picks.passed() * spacing;
             }
-            (Picks::Run { skip, .. }, None) => {
+            (None, None) => {
                 at = (0..skip).try_fold(at, |at, _| end_of_value(bytes, at))?;
                 for view in views.iter_mut() {
                     (*view, at) = view_at(bytes, at, index)?;
                 }
             }
-            (Picks::Offsets(offsets), None) => {
+            (Some(offsets), None) => {
                 let mut passed = 0;
                 for (view, &offset) in views.iter_mut().zip(offsets) {
                     at = (passed..offset).try_fold(at, |at, _| end_of_value(bytes, at))?;
                     ((*view, at), passed) = (view_at(bytes, at, index)?, offset + 1);
                 }
+                at = (passed as usize..picks.passed())
+                    .try_fold(at, |at, _| end_of_value(bytes, at))?;
             }
         }
         *position = at;
@@ -61,7 +70,7 @@ impl TextBuffers {
             views.iter().try_for_each(|&view| check_utf8(view, bytes))?;
         }
         let long_bytes = measure(views).0;
-        let is_scattered = matches!(picks, Picks::Offsets(_));
+        let is_scattered = offsets.is_some();
         if long_bytes > 0 {
             self.0.push(
                 match is_scattered
