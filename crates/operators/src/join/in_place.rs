@@ -8,16 +8,22 @@
 //!
 //! Each chunk meets every build row that one of its rows can match, so the join is the union of the
 //! chunks' joins. The memory that it needs depends on the size of a chunk, and not of the slice.
+//!
+//! If a chunk's first keys are dense and ascend, the rest of it is not held. The scan reads on to where
+//! those keys are heading, and batches stream through the join, in the cache, until one has a key beyond.
 
 use std::fmt;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::poll_fn;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use pivotwell_protocol::{Failure, Rows, Span};
 use pivotwell_runtime::exec::{Batches, Exec, HeldRows, Plan};
 use pivotwell_runtime::failure::raise;
@@ -26,6 +32,7 @@ use pivotwell_runtime::pace::Pace;
 use super::batches::{batch_memory, compact};
 use super::key_spans::KeySpans;
 use super::{BuildSide, JoinExec};
+use crate::handover::feed;
 use crate::narrow_form::widen_some;
 use crate::runtime_filter::KeyFilter;
 
@@ -35,6 +42,13 @@ const CHUNKS_IN_POOL: usize = 32;
 /// A chunk with at least so many keys for each value in their spans would let most build rows pass,
 /// so they are not tested one by one.
 const DENSE: f64 = 0.75;
+/// Holding a chunk and testing its keys costs about as much as reading so many columns of all build rows.
+const FILTER_IN_COLUMNS: f64 = 2.0;
+const LEAST_STREAMED_DENSITY: f64 = 1.0 / 3.0;
+/// A forecast is made from such a share of a chunk.
+const TRIALS_IN_CHUNK: usize = 32;
+/// A task makes no more forecasts after one that expected so many times the rows that came.
+const MOST_OVERSHOOT: usize = 4;
 
 /// Makes a plan for the build side, which may leave out any row that the filter does not pass.
 pub type ReadBuild = Arc<dyn Fn(KeyFilter) -> Result<Plan> + Send + Sync>;
@@ -56,58 +70,152 @@ pub struct InPlaceJoinExec {
 struct Chunks {
     exec: InPlaceJoinExec,
     context: Arc<TaskContext>,
-    /// `None` once it has ended.
-    probe: Option<SendableRecordBatchStream>,
+    /// It is shared with the join of a chunk that streams.
+    probe: Arc<Mutex<Unread>>,
     /// For the chunk that is being joined, and its filter.
     reservation: MemoryReservation,
+    /// How many rows the last forecast expected to stream.
+    forecast_rows: usize,
+    forecasts: bool,
     pace: Pace,
+}
+
+/// The probe rows that no chunk has taken yet.
+struct Unread {
+    /// `None` once it has ended.
+    stream: Option<SendableRecordBatchStream>,
+    put_back: Option<RecordBatch>,
+    /// Since the last forecast.
+    streamed_rows: usize,
+}
+
+/// The next batch, in which the `key` is wide.
+async fn next_batch(probe: &Mutex<Unread>, key: usize) -> Result<Option<RecordBatch>> {
+    poll_fn(|cx| {
+        let mut own = probe.lock();
+        if let Some(batch) = own.put_back.take() {
+            return Poll::Ready(Ok(Some(batch)));
+        }
+        let Some(stream) = &mut own.stream else { return Poll::Ready(Ok(None)) };
+        let batch = ready!(stream.poll_next_unpin(cx)).transpose()?;
+        let batch = batch.map(|it| widen_some(it, &stream.schema(), |at| at == key)).transpose()?;
+        own.stream.take_if(|_| batch.is_none());
+        Poll::Ready(Ok(batch))
+    })
+    .await
+}
+
+/// The rows that are held for a chunk.
+#[derive(Default)]
+struct Held {
+    batches: Vec<RecordBatch>,
+    spans: KeySpans,
+    rows: usize,
+    /// Those that are not NULL.
+    keys: usize,
 }
 
 impl Chunks {
     /// The rows that the next chunk yields. Those of the one before must have been read.
     async fn join_next(&mut self) -> Result<Option<Batches>> {
         self.reservation.free();
-        let (batches, spans) = self.read_chunk().await?;
+        let streamed_rows = std::mem::take(&mut self.probe.lock().streamed_rows);
+        self.forecasts &= streamed_rows >= std::mem::take(&mut self.forecast_rows) / MOST_OVERSHOOT;
+        let (Held { batches, spans, .. }, forecast) = self.read_chunk().await?;
         if batches.is_empty() {
             return Ok(None);
         }
-        let filter = filter_of(&batches, self.exec.key, spans, &self.reservation).await?;
+        let (schema, key) = (self.exec.join.probe.schema(), self.exec.key);
+        let (filter, probe) = match forecast {
+            Some(spans) => {
+                let rows = stream::iter(batches).map(Ok).chain(self.stream_within(spans.clone()));
+                (KeyFilter::of_spans(spans), feed(schema, rows.boxed()))
+            }
+            None => {
+                let filter = filter_of(&batches, key, spans.finish(), &self.reservation).await?;
+                (filter, HeldRows { schema, batches }.into_plan())
+            }
+        };
         let build = BuildSide::Own((self.exec.read_build)(filter)?);
-        let probe = HeldRows { schema: self.exec.join.probe.schema(), batches }.into_plan();
         JoinExec { probe, build, ..self.exec.join.clone() }.run(self.context.clone()).map(Some)
     }
 
-    /// Takes batches until there are enough, or memory is refused. The batch that was refused is
-    /// held already, and so is kept.
-    async fn read_chunk(&mut self) -> Result<(Vec<RecordBatch>, Vec<Span>)> {
+    /// Takes batches until there are enough, memory is refused, or the spans of the whole chunk can be
+    /// forecast. The batch that was refused is held already, and so is kept.
+    async fn read_chunk(&mut self) -> Result<(Held, Option<Vec<Span>>)> {
         let most_bytes = match self.context.memory_pool().memory_limit() {
             MemoryLimit::Finite(pool) => CHUNK_BYTES.min(pool / CHUNKS_IN_POOL),
             _ => CHUNK_BYTES,
         };
-        let (mut batches, mut spans, mut rows) = (Vec::new(), KeySpans::default(), 0);
-        while let Some(probe) = &mut self.probe {
+        let InPlaceJoinExec { key, chunk_rows, .. } = self.exec;
+        let (mut held, mut first, mut may_forecast) = (Held::default(), None, self.forecasts);
+        while let Some(batch) = next_batch(&self.probe, key).await? {
             self.pace.tick().await;
-            let Some(batch) = probe.try_next().await? else {
-                self.probe = None;
-                break;
-            };
-            let batch = widen_some(batch, &probe.schema(), |at| at == self.exec.key)?;
-            if !spans.add(batch.column(self.exec.key), &self.exec.allowed_keys) {
+            if !held.spans.add(batch.column(key), &self.exec.allowed_keys) {
                 let join = self.exec.join.counters.counts().join;
                 return Err(raise(Failure::Scattered { join }));
             }
             let batch = compact(&batch)?;
             let bytes = batch_memory(&batch);
-            rows += batch.num_rows();
-            batches.push(batch);
+            held.rows += batch.num_rows();
+            held.keys += batch.num_rows() - batch.column(key).null_count();
+            held.batches.push(batch);
             if self.reservation.try_grow(bytes).is_err()
                 || self.reservation.size() >= most_bytes
-                || rows >= self.exec.chunk_rows
+                || held.rows >= chunk_rows
             {
                 break;
             }
+            if let Some(first) =
+                first.filter(|_| may_forecast && held.rows >= chunk_rows / TRIALS_IN_CHUNK)
+            {
+                // The build side is as large as if all of the chunk were held.
+                let fitting = most_bytes.saturating_mul(held.rows) / self.reservation.size().max(1);
+                let rows = chunk_rows.min(fitting).saturating_sub(held.rows);
+                if let Some(spans) = self.forecast(&held, first, rows) {
+                    self.forecast_rows = rows;
+                    return Ok((held, Some(spans)));
+                }
+                may_forecast = false;
+            }
+            first = first.or(held.spans.greatest().map(|greatest| (greatest, held.rows)));
         }
-        Ok((batches, spans.finish()))
+        Ok((held, None))
+    }
+
+    /// Spans for the `held` keys and for those of so many more `rows`, if the keys are dense and ascend.
+    /// `first` has the greatest key and the count of rows as they were after the first batch.
+    fn forecast(&self, held: &Held, first: (u128, usize), rows: usize) -> Option<Vec<Span>> {
+        let mut spans = held.spans.clone().finish();
+        let columns = self.exec.join.build.schema().fields().len() as f64;
+        let least_density =
+            (1.0 - FILTER_IN_COLUMNS / columns).clamp(LEAST_STREAMED_DENSITY, DENSE);
+        let is_dense = held.keys as f64 >= least_density * room_with_narrow_gaps(&spans);
+        let last = spans.last_mut()?;
+        let growth = Span { least: first.0.max(last.least), most: last.most }.room();
+        if !is_dense || last.most == first.0 || growth < last.room() / 4.0 {
+            return None;
+        }
+        let ahead = growth * rows as f64 / (held.rows - first.1).max(1) as f64;
+        let end = Span { least: last.most, most: last.most };
+        let allowed = self.exec.allowed_keys.iter().find(|allowed| allowed.meets(end))?;
+        last.most = last.most.saturating_add(ahead as u128).min(allowed.most);
+        // Keys that stream are held only against these spans.
+        spans.iter().all(|span| span.is_within_one(&self.exec.allowed_keys)).then_some(spans)
+    }
+
+    /// The next batches, for as long as all their keys lie within `spans`.
+    fn stream_within(&self, spans: Vec<Span>) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+        let key = self.exec.key;
+        stream::try_unfold((self.probe.clone(), spans), move |(probe, spans)| async move {
+            let Some(batch) = next_batch(&probe, key).await? else { return Ok(None) };
+            if !KeySpans::default().add(batch.column(key), &spans) {
+                probe.lock().put_back = Some(batch);
+                return Ok(None);
+            }
+            probe.lock().streamed_rows += batch.num_rows();
+            Ok(Some((batch, (probe, spans))))
+        })
     }
 }
 
@@ -151,9 +259,12 @@ impl Exec for InPlaceJoinExec {
 
     fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
         let consumer = MemoryConsumer::new(self.to_string()).with_can_spill(true);
+        let stream = Some(self.join.shape.rows_of(&self.join.probe).execute(0, context.clone())?);
         let chunks = Chunks {
             exec: self.clone(),
-            probe: Some(self.join.shape.rows_of(&self.join.probe).execute(0, context.clone())?),
+            probe: Arc::new(Mutex::new(Unread { stream, put_back: None, streamed_rows: 0 })),
+            forecast_rows: 0,
+            forecasts: true,
             reservation: consumer.register(context.memory_pool()),
             context,
             pace: Pace::new(),

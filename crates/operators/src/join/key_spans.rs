@@ -1,10 +1,12 @@
 //! Finds a few spans that hold all keys of a batch, so that a join in place reads only those.
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, make_array};
 use pivotwell_protocol::Span;
+use pivotwell_runtime::bits::fill_nulls;
 use pivotwell_runtime::zones::{ordinal_of_number, ordinal_of_text, signed};
 use pivotwell_snapshot::merge_spans;
 
+use super::Picker;
 use super::packing::{self, Integer, with_integers};
 
 /// Keys that lie far apart are sorted into so many cells of equal width, which reveals the gaps
@@ -14,13 +16,32 @@ const CELLS: usize = 64;
 const ROOM_A_ROW: f64 = 4.0;
 
 /// The spans of the keys of some batches.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct KeySpans(Vec<Span>);
 
 impl KeySpans {
     /// Takes in all `keys` but NULL. Says whether each lies in one of the `allowed` spans, which are
     /// disjoint and in ascending order.
     pub fn add(&mut self, keys: &ArrayRef, allowed: &[Span]) -> bool {
+        if let Some(nulls) = keys.nulls().filter(|nulls| nulls.null_count() > 0)
+            && keys.data_type().is_primitive()
+        {
+            let Some(key) = nulls.valid_indices().next() else { return true };
+            // A scan repeats a neighbour under each NULL, so those seldom need to be left out.
+            if let Ok(all) = keys.to_data().into_builder().nulls(None).build().map(make_array)
+                && let Some(hull) = hull_of(&all)
+                && hull.room() <= ROOM_A_ROW * keys.len() as f64
+                && hull.is_within_one(allowed)
+            {
+                self.0.push(hull);
+                return true;
+            }
+            let mut rows = Vec::from_iter(0..keys.len() as u32);
+            fill_nulls(&mut rows, nulls, key as u32);
+            if let Ok(present) = (Picker::Scattered { rows: &rows, present: None }).pick(keys) {
+                return self.add(&present, allowed);
+            }
+        }
         let Some(hull) = hull_of(keys) else { return true };
         let first = self.0.len();
         if hull.room() <= ROOM_A_ROW * keys.len() as f64 {
@@ -42,6 +63,10 @@ impl KeySpans {
             for_each_key(keys, |key| are_allowed &= key.is_within_one(allowed));
         }
         are_allowed
+    }
+
+    pub fn greatest(&self) -> Option<u128> {
+        self.0.iter().map(|span| span.most).max()
     }
 
     /// Disjoint, and in ascending order.
