@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
-use arrow::buffer::BooleanBuffer;
-use pivotwell_runtime::bits::{set_offsets, where_true};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use pivotwell_runtime::bits::{set_offsets, values_where, where_true};
 use pivotwell_runtime::gather::gather_32;
 
 use super::NO_ROW;
@@ -26,12 +26,17 @@ pub struct Pairs {
 impl Pairs {
     /// From a build row or [`NO_ROW`] for each probe row.
     pub fn of_found(found: Vec<u32>) -> Self {
-        let has_row = where_true(&found, |row| row != NO_ROW);
+        Self::of_found_beside(found, None)
+    }
+
+    /// The same, but a row among the `nulls` has found nothing.
+    pub fn of_found_beside(found: Vec<u32>, nulls: Option<&NullBuffer>) -> Self {
+        let mut has_row = where_true(&found, |row| row != NO_ROW);
+        nulls.into_iter().for_each(|nulls| has_row = &has_row & nulls.inner());
         if has_row.count_set_bits() == found.len() {
             return Self { probe: (0..found.len() as u32).collect(), build: found };
         }
-        let probe = set_offsets(&has_row);
-        Self { build: gather_32(&found, &probe), probe }
+        Self { probe: set_offsets(&has_row), build: values_where(&found, &has_row) }
     }
 
     pub fn len(&self) -> usize {
@@ -56,9 +61,8 @@ impl Pairs {
 
     pub fn select(&mut self, kept: &BooleanBuffer) {
         if kept.count_set_bits() < kept.len() {
-            let kept = set_offsets(kept);
             (self.probe, self.build) =
-                (gather_32(&self.probe, &kept), gather_32(&self.build, &kept));
+                (values_where(&self.probe, kept), values_where(&self.build, kept));
         }
     }
 

@@ -10,6 +10,8 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowNativeType, DataType};
 
 use pivotwell_runtime::bits::{fill_nulls, where_set};
+use pivotwell_runtime::gather::are_local;
+use pivotwell_runtime::prefetch::CACHED_BYTES;
 
 /// Calls `$body` with `$values` bound to the array's integers, or else gives `$otherwise`.
 macro_rules! with_integers {
@@ -149,6 +151,23 @@ impl Packing {
             BooleanBuffer::new_unset(column.len())
         );
         column.nulls().map_or(set.clone(), |nulls| &set & nulls.inner())
+    }
+
+    /// The entry of `slots` for each row's code, in one pass. Under a NULL it may be any. `None` unless the
+    /// key is one column on which NULL matches nothing, and the slots need no prefetching.
+    pub fn look_up(&self, columns: &[ArrayRef], slots: &[u32]) -> Option<Vec<u32>> {
+        fn of_values<T: Integer>(values: &[T], least: i128, slots: &[u32]) -> Option<Vec<u32>> {
+            let (last, code) = (slots.len().checked_sub(1)? as u64, |it: T| it.above(least));
+            let is_near = size_of_val(slots) <= CACHED_BYTES
+                || are_local(values, |a, b| code(a).abs_diff(code(b)));
+            let slot = |code: u64| slots[select_unpredictable(code < last, code, last) as usize];
+            is_near.then(|| values.iter().map(|&it| slot(code(it))).collect())
+        }
+        let ([Digit { least, null_safe: false, .. }], [column]) = (&self.digits[..], columns)
+        else {
+            return None;
+        };
+        with_integers!(column, values => of_values(values, *least, slots), None)
     }
 
     /// The codes of `columns`, which have the types that it was made for. `C` must hold the space.

@@ -7,7 +7,7 @@ use std::hint::select_unpredictable;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use pivotwell_runtime::bits::{set_offsets, where_true};
+use pivotwell_runtime::bits::{set_offsets, values_where, where_true};
 use pivotwell_runtime::gather::gather_32;
 use pivotwell_runtime::prefetch::{AHEAD, prefetch};
 
@@ -86,6 +86,11 @@ impl DenseSlots {
         places
     }
 
+    /// The row of each code, if it is a direct table.
+    pub fn direct_slots(&self) -> Option<&[u32]> {
+        self.ranks.is_none().then_some(&self.slots)
+    }
+
     /// The position of each code that is here, with the first row that had it.
     pub fn find(&self, codes: Vec<u32>) -> Pairs {
         let Some(ranks) = &self.ranks else {
@@ -121,9 +126,10 @@ impl Ranks {
     /// The positions of the `codes` that are here, and their ranks.
     fn find(&self, mut codes: Vec<u32>) -> (Vec<u32>, Vec<u32>) {
         let mut bits = self.bits_up_to(&codes);
-        let found = set_offsets(&where_true(&bits, |bits| bits >> 31 == 1));
+        let is_here = where_true(&bits, |bits| bits >> 31 == 1);
+        let found = set_offsets(&is_here);
         if found.len() < codes.len() {
-            (codes, bits) = (gather_32(&codes, &found), gather_32(&bits, &found));
+            (codes, bits) = (values_where(&codes, &is_here), values_where(&bits, &is_here));
         }
         (found, self.count(&codes, &bits))
     }

@@ -249,7 +249,12 @@ impl JoinTable {
     fn lookup_all(&self, keys: &[ArrayRef], rows: usize) -> Result<Pairs> {
         let keys = &self.in_own_forms(keys);
         let mut hits = match (&self.slots, &self.packing) {
-            (Slots::Dense(slots), Some(packing)) => slots.find(packing.encode(keys, rows)),
+            (Slots::Dense(slots), Some(packing)) => {
+                match slots.direct_slots().and_then(|slots| packing.look_up(keys, slots)) {
+                    Some(found) => Pairs::of_found_beside(found, keys[0].nulls()),
+                    None => slots.find(packing.encode(keys, rows)),
+                }
+            }
             (Slots::Hashed(buckets), Some(packing)) => buckets.find(&packing.encode(keys, rows)),
             (Slots::Hashed(buckets), None) => buckets.find(&hashed_codes(keys, rows)?),
             (Slots::Dense(_), None) => return internal_err!("a dense table has no packing"),
