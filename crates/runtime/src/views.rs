@@ -192,13 +192,32 @@ pub fn equal_strings(left: &Views, right: &Views) -> Vec<bool> {
         return left.views.iter().zip(&*right.views).map(|(view, other)| view == other).collect();
     }
     match left.lengths().usual_most {
-        ..=32 => equal_in_blocks::<1>(left, right),
-        _ => equal_in_blocks::<2>(left, right),
+        ..=32 => equal_in_a_block(left, right),
+        33..=40 => equal_in_words::<5>(left, right),
+        41..=64 => equal_in_words::<8>(left, right),
+        _ => equal_in_words::<0>(left, right),
     }
 }
 
-/// A string of up to so many blocks of 32 bytes takes no branch on its length.
-fn equal_in_blocks<const BLOCKS: usize>(left: &Views, right: &Views) -> Vec<bool> {
+/// A string of up to so many words takes no branch on its length, and nothing beyond it is read.
+fn equal_in_words<const WORDS: usize>(left: &Views, right: &Views) -> Vec<bool> {
+    let (views, others): (&[u128], &[u128]) = (&left.views, &right.views);
+    let (buffers, other_buffers) = (left.buffers, right.buffers);
+    let equal = |(at, (view, other)): (usize, (&u128, &u128))| {
+        others.get(at + AHEAD).into_iter().for_each(|&later| prefetch_string(later, other_buffers));
+        let (own, others) = (image(view, buffers), image(other, other_buffers));
+        let heads_differ = *view as u64 ^ *other as u64;
+        if own.len() > 8 * WORDS {
+            return heads_differ == 0 && own == others;
+        }
+        let differs = |word| word_at(own, 8 * word) ^ word_at(others, 8 * word);
+        (0..WORDS).fold(heads_differ, |bits, word| bits | differs(word)) == 0
+    };
+    views.iter().zip(others).enumerate().map(equal).collect()
+}
+
+/// A string of up to 32 bytes takes no branch on its length.
+fn equal_in_a_block(left: &Views, right: &Views) -> Vec<bool> {
     let (views, others): (&[u128], &[u128]) = (&left.views, &right.views[..left.views.len()]);
     let (buffers, other_buffers) = (left.buffers, right.buffers);
     let equal = |at: usize| {
@@ -206,16 +225,9 @@ fn equal_in_blocks<const BLOCKS: usize>(left: &Views, right: &Views) -> Vec<bool
         let (length, have_same_head) = (views[at] as u32, views[at] as u64 == others[at] as u64);
         let (own, other) =
             (Views::onward(views, buffers, at), Views::onward(others, other_buffers, at));
-        match (
-            own.as_chunks().0.first_chunk::<BLOCKS>(),
-            other.as_chunks().0.first_chunk::<BLOCKS>(),
-        ) {
-            (Some(own), Some(other)) if length as usize <= 32 * BLOCKS => {
-                // A block beyond the string is not read, since it has not been prefetched.
-                let block = |it: usize| select_unpredictable(32 * it < length as usize, it, 0);
-                let same =
-                    |it| u64::from(same_bytes(&own[block(it)], &other[block(it)])) << (32 * it);
-                have_same_head & ((0..BLOCKS).map(same).sum::<u64>().trailing_ones() >= length)
+        match (own.first_chunk(), other.first_chunk()) {
+            (Some(own), Some(other)) if length <= 32 => {
+                have_same_head & (same_bytes(own, other).trailing_ones() >= length)
             }
             _ => have_same_head && own[..length as usize] == other[..length as usize],
         }
