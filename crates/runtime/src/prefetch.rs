@@ -23,3 +23,16 @@ pub fn prefetch<T>(items: &[T], position: usize) {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly));
     }
 }
+
+/// The same for an item that will be written, and that another core may hold.
+#[inline(always)]
+pub fn prefetch_to_write<T>(items: &[T], position: usize) {
+    #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+    // SAFETY: it changes only the cache, and a processor with AVX2 that lacks it takes it for a no-op.
+    unsafe {
+        let address = items.as_ptr().wrapping_add(position).cast::<u8>();
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(all(target_arch = "x86_64", target_feature = "avx2")))]
+    prefetch(items, position);
+}

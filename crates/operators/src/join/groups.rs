@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use arrow::buffer::BooleanBuffer;
 use pivotwell_runtime::bits::{where_true, zeroed};
-use pivotwell_runtime::gather::gather_32;
+use pivotwell_runtime::gather::{are_local, gather_32};
 use pivotwell_runtime::pace::Pace;
-use pivotwell_runtime::prefetch::{AHEAD, prefetch};
+use pivotwell_runtime::prefetch::{AHEAD, CACHED_BYTES, prefetch};
 
 use super::NO_ROW;
 
@@ -67,7 +67,7 @@ impl Groups {
         // without a group are counted in the last, and so listed after all others.
         let (mut starts, mut pace) = (zeroed(rows + 1), Pace::new());
         for part in parts {
-            for_each_entry(&mut starts, &part.listed().1, |_, count| *count += 1);
+            visit_entries(&mut starts, &part.listed().1, |_, count| *count += 1);
             pace.tick().await;
         }
         let mut total = 0;
@@ -78,13 +78,13 @@ impl Groups {
         let mut members = zeroed(rows);
         for part in parts.iter().rev() {
             let (first_row, groups) = part.listed();
-            let mut places = Vec::from_iter(groups.iter().rev().copied());
-            for_each_entry(&mut starts, &places.clone(), |at, start| {
+            let backwards = Vec::from_iter(groups.iter().rev().copied());
+            let places = visit_entries(&mut starts, &backwards, |_, start| {
                 *start -= 1;
-                places[at] = *start;
+                *start
             });
             let last_row = first_row + groups.len() as u32 - 1;
-            for_each_entry(&mut members, &places, |at, member| *member = last_row - at as u32);
+            visit_entries(&mut members, &places, |at, member| *member = last_row - at as u32);
             pace.tick().await;
         }
         Some(Self { starts, members })
@@ -119,10 +119,18 @@ impl Groups {
 
 /// Visits the entry at each of `places`, with its position among those. [`NO_ROW`] is the last entry.
 #[inline(always)]
-fn for_each_entry(entries: &mut [u32], places: &[u32], mut visit: impl FnMut(usize, &mut u32)) {
-    let last = entries.len() - 1;
-    for (at, &place) in places.iter().enumerate() {
-        prefetch(entries, places.get(at + AHEAD).map_or(0, |&later| later as usize));
-        visit(at, &mut entries[last.min(place as usize)]);
+pub fn visit_entries<T>(
+    entries: &mut [u32],
+    places: &[u32],
+    mut visit: impl FnMut(usize, &mut u32) -> T,
+) -> Vec<T> {
+    let (last, all) = (entries.len() - 1, places.iter().enumerate());
+    if size_of_val(entries) <= CACHED_BYTES || are_local(places, |a, b| a.abs_diff(b).into()) {
+        return all.map(|(at, &place)| visit(at, &mut entries[last.min(place as usize)])).collect();
     }
+    let visit = |(at, &place): (usize, &u32)| {
+        prefetch(entries, places.get(at + AHEAD).map_or(0, |&later| later as usize));
+        visit(at, &mut entries[last.min(place as usize)])
+    };
+    all.map(visit).collect()
 }

@@ -9,10 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pivotwell_runtime::bits::{set_offsets, values_where, where_true};
 use pivotwell_runtime::gather::gather_32;
-use pivotwell_runtime::prefetch::{AHEAD, prefetch};
+use pivotwell_runtime::prefetch::{AHEAD, prefetch, prefetch_to_write};
 
 use super::NO_ROW;
 use super::candidates::Pairs;
+use super::groups::visit_entries;
 
 /// The codes of a direct or ranked table are looked up as 32 bits.
 const MOST_DENSE_CODES: u64 = 1 << 31;
@@ -72,18 +73,22 @@ impl DenseSlots {
     /// Adds rows from `first_row` on. Returns the first row that had each one's code, or [`NO_ROW`]
     /// for the code that matches nothing.
     pub fn insert(&mut self, codes: Vec<u32>, first_row: u32) -> Vec<u32> {
-        let mut places = match &self.ranks {
+        let places = match &self.ranks {
             Some(ranks) => ranks.ranks_of(&codes),
             None => codes,
         };
         let (last, slots) = (self.slots.len() as u32 - 1, &mut self.slots[..]);
-        for (at, row) in (0..places.len()).zip(first_row..NO_ROW) {
-            prefetch(slots, places.get(at + AHEAD).map_or(0, |&later| later as usize));
-            let slot = &mut slots[places[at] as usize];
-            *slot = select_unpredictable(places[at] == last, NO_ROW, row).min(*slot);
-            places[at] = *slot;
+        let mut groups = visit_entries(slots, &places, |at, slot| {
+            *slot = (first_row + at as u32).min(*slot);
+            *slot
+        });
+        if std::mem::replace(&mut slots[last as usize], NO_ROW) != NO_ROW {
+            let has_none = groups.iter_mut().zip(places);
+            has_none.for_each(|(group, place)| {
+                *group = select_unpredictable(place == last, NO_ROW, *group)
+            });
         }
-        places
+        groups
     }
 
     /// The row of each code, if it is a direct table.
@@ -190,40 +195,57 @@ impl Buckets {
     /// Like [`DenseSlots::insert`], but a code's row is whichever was inserted first. The code that
     /// matches nothing is `skipped`. Unless it `is_shared`, no other thread may insert meanwhile.
     pub fn insert(&self, codes: &[u64], skipped: u64, first_row: u32, is_shared: bool) -> Vec<u32> {
-        let (homes, row_bits) = (self.homes(codes), self.row_bits);
-        let places = homes.iter().zip(&homes[AHEAD..]);
-        let group = |((&code, row), (&home, &later)): ((&u64, u32), (&u32, &u32))| {
-            self.prefetch(later);
-            match code == skipped {
-                true => NO_ROW,
-                false => self.claim(home as usize, code << row_bits, row, is_shared),
-            }
+        // As in a search, the few codes whose bucket is full go on together, so that no branch waits for memory.
+        let (mut homes, mut groups) = (self.homes(codes), vec![NO_ROW; codes.len()]);
+        let (mut open, mut count) = (vec![0; codes.len()], 0);
+        let claim = |home: u32, at: u32, group: &mut u32| match codes[at as usize] {
+            code if code == skipped => true,
+            code => self.claim(home, code << self.row_bits, first_row + at, is_shared, group),
         };
-        codes.iter().zip(first_row..u32::MAX).zip(places).map(group).collect()
+        for ((at, group), (&home, &later)) in
+            (0..).zip(&mut groups).zip(homes.iter().zip(&homes[AHEAD..]))
+        {
+            prefetch_to_write(&self.buckets, later as usize);
+            open[count] = at;
+            count += usize::from(!claim(home, at, group));
+        }
+        open.truncate(count);
+        while !open.is_empty() {
+            self.move_on(&open, &mut homes);
+            open.retain(|&at| !claim(homes[at as usize], at, &mut groups[at as usize]));
+        }
+        groups
     }
 
+    /// Finds or begins the `group` of `tag` in one bucket. Returns false if that is full of others.
     #[inline(always)]
-    fn claim(&self, mut position: usize, tag: u64, row: u32, is_shared: bool) -> u32 {
+    fn claim(&self, position: u32, tag: u64, row: u32, is_shared: bool, group: &mut u32) -> bool {
+        let (bucket, spare) = (&self.buckets[position as usize], AtomicU64::new(EMPTY));
         loop {
-            let bucket = &self.buckets[position];
             let slots = bucket.read();
             let nearest = nearest(slots, tag);
-            if nearest < self.rows {
-                return nearest as u32;
-            }
+            let is_known = nearest < self.rows;
+            *group = select_unpredictable(is_known, nearest as u32, row);
             // The first slot that was seen empty, since another thread may have filled later ones.
             let empty = slots.iter().rfold(1_u32, |bits, &it| bits << 1 | u32::from(it == EMPTY));
-            let Some(slot) = bucket.0.get(empty.trailing_zeros() as usize) else {
-                position = self.after(position);
-                continue;
-            };
+            let first = empty.trailing_zeros() as usize;
+            let slot = select_unpredictable(is_known | (first == 4), &spare, &bucket.0[first % 4]);
             if !is_shared {
                 slot.store(tag | u64::from(row), Relaxed);
-                return row;
+            } else if slot.compare_exchange(EMPTY, tag | u64::from(row), Relaxed, Relaxed).is_err()
+            {
+                continue;
             }
-            if slot.compare_exchange(EMPTY, tag | u64::from(row), Relaxed, Relaxed).is_ok() {
-                return row;
-            }
+            return is_known | (first < 4);
+        }
+    }
+
+    /// Gives each of the `open` codes the next bucket as its home.
+    fn move_on(&self, open: &[u32], homes: &mut [u32]) {
+        for &at in open {
+            let home = &mut homes[at as usize];
+            *home = self.after(*home as usize) as u32;
+            self.prefetch(*home);
         }
     }
 
@@ -247,11 +269,7 @@ impl Buckets {
         }
         open.truncate(count);
         while !open.is_empty() {
-            for &at in &open {
-                let home = &mut homes[at as usize];
-                *home = self.after(*home as usize) as u32;
-                self.prefetch(*home);
-            }
+            self.move_on(&open, &mut homes);
             open.retain(|&at| {
                 !self.search(homes[at as usize], codes[at as usize], &mut found[at as usize])
             });
