@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::{Array, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{filter_record_batch, not};
 use datafusion::common::Result;
 use futures::{StreamExt, TryStreamExt};
-use pivotwell_operators::join::integer_range;
+use pivotwell_operators::join::{integer_range, rows_where};
 use pivotwell_protocol::{Diversion, Span};
 use pivotwell_runtime::exec::Exec;
 use pivotwell_runtime::zones::{signed, signed_ordinals};
@@ -36,8 +35,8 @@ pub(super) fn divert(
                 if is_own.false_count() == 0 {
                     return Ok(Some(batch));
                 }
-                write(filter_record_batch(&batch, &not(&is_own)?)?).await?;
-                Ok(Some(filter_record_batch(&batch, &is_own)?).filter(|it| it.num_rows() > 0))
+                write(rows_where(&batch, &!is_own.values())?).await?;
+                Ok(Some(rows_where(&batch, is_own.values())?).filter(|it| it.num_rows() > 0))
             }
         });
         kept.boxed()
@@ -52,12 +51,12 @@ fn within(keys: &dyn Array, spans: &[RangeInclusive<i128>]) -> Result<BooleanArr
     };
     // Most batches lie within one span, which their least and greatest key show.
     if keys.data_type().is_signed_integer()
-        && keys.null_count() == 0
         && let Some((least, most)) = integer_range(keys)
         && let Some(span) = spans.get(spans.partition_point(|span| *span.end() < most))
         && *span.start() <= least
     {
-        return Ok(BooleanBuffer::new_set(keys.len()).into());
+        let all = || BooleanBuffer::new_set(keys.len());
+        return Ok(keys.nulls().map_or_else(all, |valid| valid.inner().clone()).into());
     }
     let keys = signed_ordinals(keys)?;
     // The keys come nearly in order, so most lie in the span of the one before.

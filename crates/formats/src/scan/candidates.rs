@@ -2,8 +2,6 @@
 //!
 //! A column is decoded when it is first needed, and only for the rows that are candidates then.
 
-use std::cell::LazyCell;
-
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
@@ -11,13 +9,9 @@ use datafusion::common::{Result, internal_err};
 
 use super::Shape;
 use super::row_list::RowList;
-use pivotwell_operators::join::{Picker, pick_by_mask};
+use pivotwell_operators::join::columns_where;
 use pivotwell_operators::narrow_form::{for_next_step, narrow_batch, widen};
 use pivotwell_runtime::batch::batch_of;
-use pivotwell_runtime::bits::set_offsets;
-
-/// Fewer survivors than one in this many are picked one by one.
-const PICKED_BELOW_ONE_IN: usize = 8;
 
 /// Decodes one of the scan's fields for some rows.
 pub(super) trait Decode {
@@ -74,16 +68,9 @@ impl<'a> Candidates<'a> {
     /// Makes the survivors the only candidates. Says whether that changed anything.
     pub fn compact(&mut self) -> Result<bool> {
         let Some(passing) = self.passing.take() else { return Ok(false) };
-        let offsets = LazyCell::new(|| set_offsets(&passing));
         self.rows = self.rows.select(&passing, self.survivors);
         self.expanded.fill(None);
-        for column in self.stored.iter_mut().flatten() {
-            let are_many = self.survivors * PICKED_BELOW_ONE_IN >= passing.len();
-            *column = match are_many.then(|| pick_by_mask(column, &passing)).flatten() {
-                Some(picked) => picked,
-                None => Picker::Scattered { rows: &offsets, present: None }.pick(column)?,
-            };
-        }
+        columns_where(self.stored.iter_mut().flatten(), &passing)?;
         Ok(true)
     }
 

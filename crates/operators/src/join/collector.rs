@@ -1,7 +1,6 @@
 //! Reads a build side into compact chunks, for as long as there is memory to index them.
 
-use arrow::array::{BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
@@ -11,6 +10,7 @@ use futures::TryStreamExt;
 use super::batches::{Coalescer, MAX_BATCH_BYTES, compact, memory_of};
 use super::build_rows::BuildRowsBuilder;
 use super::keys::KeyColumns;
+use super::picker::rows_where;
 use super::table::{MAX_ROWS, OVERHEAD_PER_ROW};
 use crate::narrow_form::saved_row_bytes;
 use pivotwell_runtime::pace::Pace;
@@ -91,7 +91,7 @@ impl Collector {
 
     fn useful_rows(&self, batch: RecordBatch) -> Result<RecordBatch> {
         match self.only_matchable.as_ref().and_then(|keys| keys.matchable(&batch)) {
-            Some(rows) => Ok(filter_record_batch(&batch, &BooleanArray::from(rows.into_inner()))?),
+            Some(rows) => rows_where(&batch, rows.inner()),
             None => Ok(batch),
         }
     }

@@ -48,7 +48,7 @@ pub use in_place::InPlaceJoinExec;
 pub(crate) use key_forms::{as_uuids, uuid_words};
 pub use multiway::{Chain, MultiwayExec};
 pub use packing::integer_range;
-pub use picker::{Picker, pick_by_mask};
+pub use picker::{Picker, columns_where, rows_where};
 pub use search::{Bound, Branch, BranchKey, Searchable, Searcher};
 pub use table::{Granter, JoinTable};
 

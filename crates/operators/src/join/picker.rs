@@ -1,17 +1,19 @@
 //! Gets the same rows from each column of one side.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, Decimal128Array, DictionaryArray, GenericByteViewArray,
-    UInt8Array, UInt32Array, make_array, new_null_array,
+    RecordBatch, UInt8Array, UInt32Array, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, UInt32Type};
 use datafusion::common::Result;
-use pivotwell_runtime::bits::{bits_where, values_where, where_set, where_true};
+use pivotwell_runtime::batch::batch_of;
+use pivotwell_runtime::bits::{bits_where, set_offsets, values_where, where_set, where_true};
 use pivotwell_runtime::gather::{gather, gather_32};
 use pivotwell_runtime::uuids;
 
@@ -191,8 +193,32 @@ impl<'a> Picker<'a> {
     }
 }
 
-/// The rows of `column` whose bit in `mask` is set. `None` unless vectors can move its values.
-pub fn pick_by_mask(column: &ArrayRef, mask: &BooleanBuffer) -> Option<ArrayRef> {
+/// Keeps of each column the rows whose bit in `mask` is set.
+pub fn columns_where<'a>(
+    columns: impl IntoIterator<Item = &'a mut ArrayRef>,
+    mask: &BooleanBuffer,
+) -> Result<()> {
+    /// Fewer rows than one in this many are picked one by one.
+    const PICKED_BELOW_ONE_IN: usize = 8;
+    let are_many = mask.count_set_bits() * PICKED_BELOW_ONE_IN >= mask.len();
+    let offsets = LazyCell::new(|| set_offsets(mask));
+    for column in columns {
+        *column = match are_many.then(|| pick_by_mask(column, mask)).flatten() {
+            Some(picked) => picked,
+            None => Picker::Scattered { rows: &offsets, present: None }.pick(column)?,
+        };
+    }
+    Ok(())
+}
+
+pub fn rows_where(batch: &RecordBatch, mask: &BooleanBuffer) -> Result<RecordBatch> {
+    let mut columns = batch.columns().to_vec();
+    columns_where(&mut columns, mask)?;
+    Ok(batch_of(batch.schema(), columns, mask.count_set_bits())?)
+}
+
+/// `None` unless vectors can move its values.
+fn pick_by_mask(column: &ArrayRef, mask: &BooleanBuffer) -> Option<ArrayRef> {
     if let Some(coded) = column.as_dictionary_opt::<UInt32Type>() {
         let codes = pick_by_mask(&(Arc::new(coded.keys().clone()) as ArrayRef), mask)?;
         let (codes, values) = (codes.as_primitive().clone(), coded.values().clone());
