@@ -163,6 +163,9 @@ impl Columns {
         if !shape.splits_pages
             && let Some(mut column) = handle.decode(flat)?
         {
+            if handle.ranges().is_near() {
+                column.read_runs_of_pages(shape.pool_bytes);
+            }
             if handle.file().stored.is_some() {
                 // SAFETY: a stored file was written from Arrow's texts, and no byte of it is handed
                 // out before its checksum has been verified.

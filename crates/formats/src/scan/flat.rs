@@ -33,6 +33,9 @@ use pivotwell_operators::narrow_form::widen;
 
 /// A dictionary of up to this many decimals is widened once, rather than its rows again and again.
 const SMALL_DICTIONARY: usize = 4096;
+const RUN_BYTES: usize = 64 << 10;
+/// Runs are not reserved, so even those of the widest table take only a small part of the pool.
+const RUNS_IN_POOL: usize = 1 << 13;
 
 pub(super) struct FlatColumn<R = Handle> {
     pages: Pages<R>,
@@ -81,6 +84,11 @@ impl<R: ChunkReader + Clone> FlatColumn<R> {
         if let Plain::Bytes { checks_utf8, .. } = &mut self.plain {
             *checks_utf8 = false;
         }
+    }
+
+    /// For a file that can be read anywhere at once. Small pages then share a read and its checksums.
+    pub fn read_runs_of_pages(&mut self, pool_bytes: usize) {
+        self.pages.run_bytes = RUN_BYTES.min(pool_bytes / RUNS_IN_POOL) as u64;
     }
 
     pub fn data_type(&self) -> &DataType {

@@ -163,6 +163,10 @@ pub(super) struct Pages<R> {
     next: Option<Header>,
     codec: Codec,
     pool_bytes: usize,
+    /// While pages are read one after another, up to so many bytes of them are read at once.
+    pub run_bytes: u64,
+    /// Where the page that was read last ends, and what was read beyond it.
+    beyond: (u64, Bytes),
 }
 
 impl<R: ChunkReader> Pages<R> {
@@ -187,7 +191,19 @@ impl<R: ChunkReader> Pages<R> {
                 && pages.is_sorted_by(|a, b| a.first_row_index < b.first_row_index)
         });
         let (index, codec) = (index.cloned().unwrap_or_default(), Codec::of(&chunk));
-        Ok(Self { file, chunk, rows: rows as usize, unread, index, next: None, codec, pool_bytes })
+        let (rows, beyond) = (rows as usize, Default::default());
+        Ok(Self {
+            file,
+            chunk,
+            rows,
+            unread,
+            index,
+            next: None,
+            codec,
+            pool_bytes,
+            run_bytes: 0,
+            beyond,
+        })
     }
 
     /// The header of the next page that has something in it.
@@ -216,13 +232,22 @@ impl<R: ChunkReader> Pages<R> {
         header.verify(checksum.finalize())
     }
 
-    fn read_header(&self) -> Result<Header> {
+    fn read_header(&mut self) -> Result<Header> {
         let start = self.unread.start;
         let length = self.indexed().map(|(_, end)| end.min(self.unread.end).saturating_sub(start));
         let Some(length @ ..=SINGLE_READ_BYTES) = length else {
             return Header::read(&self.file, start);
         };
-        let page = self.file.get_bytes(start, length as usize)?;
+        let (follows, mut bytes) = (self.beyond.0 == start, std::mem::take(&mut self.beyond.1));
+        if !follows || bytes.len() < length as usize {
+            // Only whole pages, since the rest of one would be read again.
+            let ends = self.index.iter().map(|it| it.offset as u64).chain([self.unread.end]);
+            let most = (start + u64::from(follows) * self.run_bytes).min(self.unread.end);
+            let end = ends.take_while(|&end| end <= most).fold(start + length, u64::max);
+            bytes = self.file.get_bytes(start, (end - start) as usize)?;
+        }
+        let page = bytes.split_to(length as usize);
+        self.beyond = (start + length, bytes);
         let header = Header::parse(&page[..], start)?;
         let body = (header.body.start - start) as usize..(header.body.end - start) as usize;
         Ok(Header { stored: (body.end <= page.len()).then(|| page.slice(body)), ..header })

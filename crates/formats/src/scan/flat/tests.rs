@@ -143,6 +143,7 @@ fn rows_under_masks_are_those_that_were_written_with_or_without_their_nulls() {
         for (root, written) in batch.columns().iter().enumerate() {
             let mut column =
                 FlatColumn::open(&file, &footer, 0, root, usize::MAX).unwrap().unwrap();
+            column.read_runs_of_pages(1 << random.random_range(18..30));
             let mut at = random.random_range(0..50);
             while at < ROWS as u32 {
                 let end = (at + random.random_range(1..1500)).min(ROWS as u32);
