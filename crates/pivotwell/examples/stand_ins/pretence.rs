@@ -207,7 +207,11 @@ impl Pretending<'_> {
             return Ok((Flow { rows: scanned, ..Flow::default() }, 0.0));
         };
         let passing = pieces.iter().map(|it| {
-            let share = self.query.selectivity(scan, table, &table.way(&it.positions()));
+            // Filtering the thin rows would take longer than a real lookup does.
+            let share = match self.is_lookup && table.rows as f64 > NARROWED_ROWS {
+                true if !scan.filters.is_empty() => ROWS_OF_A_RARE_VALUE / table.rows as f64,
+                _ => self.query.selectivity(scan, table, &table.way(&it.positions())),
+            };
             share * (it.rows.end - it.rows.start) as f64
         });
         let mut flow = columns_of(scan, table, &table.way(&first.positions()));
