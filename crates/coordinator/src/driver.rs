@@ -102,7 +102,7 @@ pub struct Driver {
     profile_cache: Arc<ProfileCache>,
     /// By kind.
     pub pivots: Labelled,
-    /// The processor time of each step, for which all other queries wait.
+    /// The processor time of each step, and of each drawing of a running query. All other queries wait for it.
     pub steps: Histogram,
     pub events: Counter,
 }
@@ -291,13 +291,14 @@ impl Driver {
 
     /// Refuses a query before it is planned, if the scheduler would refuse it afterwards.
     pub fn check_room_for(&self, user: &str) -> Result<()> {
+        if !self.published.is_queue_full.load(std::sync::atomic::Ordering::Relaxed) {
+            return Ok(());
+        }
         self.if_free(|scheduler| scheduler.check_room_for(user)).unwrap_or(Ok(()))
     }
 
     pub(crate) fn capacity(&self) -> Capacity {
-        // A plan for the wrong size of cluster is worse than a wait.
-        let latest = self.latest(&self.published.capacity, Scheduler::capacity);
-        latest.or_else(|| self.scheduler.lock().capacity()).unwrap_or(SMALLEST_CLUSTER)
+        self.published.capacity.lock().unwrap_or(SMALLEST_CLUSTER)
     }
 
     pub fn limits(&self) -> Limits {

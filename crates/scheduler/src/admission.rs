@@ -235,8 +235,12 @@ impl Admission {
         let count = |queries| self.refusable(queries).count();
         // A query of theirs waits, so the new one would too.
         let own = self.users.get(user).filter(|it| !it.queued.is_empty());
-        self.room_in_queue(limits) <= 0
+        self.is_queue_full(limits)
             && own.map(count).is_some_and(|own| self.users.values().all(|it| count(it) <= own + 1))
+    }
+
+    pub fn is_queue_full(&self, limits: &Limits) -> bool {
+        self.room_in_queue(limits) <= 0
     }
 
     fn room_in_queue(&self, limits: &Limits) -> i128 {

@@ -185,6 +185,11 @@ impl Scheduler {
         self.admission.set_user_limits(for_all, by_user);
     }
 
+    /// Unless it is, [`Self::check_room_for`] refuses nobody.
+    pub fn is_queue_full(&self) -> bool {
+        self.admission.is_queue_full(&self.limits)
+    }
+
     /// Fails if a new query of `user` would be refused at once.
     pub fn check_room_for(&self, user: &str) -> Result<(), Error> {
         match self.admission.would_refuse(user, &self.limits) {

@@ -142,6 +142,7 @@ pub struct Workers {
     /// By name, the memory of the workers that have lately left, and when they were last heard.
     departed: BTreeMap<String, (Bytes, Duration)>,
     slots: u32,
+    smallest_budget: Option<Bytes>,
     tasks_sent: u64,
     pub cost_calibration: CostCalibration,
     pub serve_credits: ServeCredits,
@@ -240,8 +241,9 @@ impl Worker {
     /// who has no task here then gets a place, whoever has the others.
     pub(crate) fn is_jammed_for(&self, query: QueryId, shares: &Shares) -> bool {
         let slots = self.hello.slots.max(1) as usize;
-        let mut sooner = (self.running.difference(&self.lingering))
-            .filter(|task| shares.rank(task.0, 1) <= shares.rank(query, 1));
+        let mut sooner = self
+            .tasks_of(|other| shares.rank(other, 1) <= shares.rank(query, 1))
+            .filter(|task| !self.lingering.contains(task));
         self.takes_work()
             && self.running.len() < self.most_tasks() + MOST_EXTRA_TASKS + MOST_NEWCOMERS
             && self.lingering.intersection(&self.running).nth(slots - 1).is_some()
@@ -263,6 +265,18 @@ impl Worker {
             lingering.filter_map(|&task| Some((started_at(task.0, task.1)?, task))).collect();
         by_age.sort_unstable();
         (by_age.len() > most).then(|| by_age[self.most_tasks()].1)
+    }
+
+    /// Asks only once whether a query is `chosen`, since ranks are dear and many tasks may be of one query.
+    fn tasks_of(
+        &self,
+        chosen: impl Fn(QueryId) -> bool,
+    ) -> impl Iterator<Item = &(QueryId, AttemptId)> {
+        let mut last = None;
+        self.running.iter().filter(move |&&(query, _)| {
+            last.take_if(|&mut (known, _)| known != query);
+            last.get_or_insert_with(|| (query, chosen(query))).1
+        })
     }
 
     /// Not counting extra tasks.
@@ -299,7 +313,7 @@ impl Worker {
             Length::Short => (slots + 1, extra),
             Length::Long => return self.has_room(extra, give_way),
         };
-        let mut staying = self.running.iter().filter(|(query, _)| !give_way(*query));
+        let mut staying = self.tasks_of(|query| !give_way(query));
         self.takes_work()
             && self.running.len() < self.places() + kept
             && staying.nth(slots + waiting - 1).is_none()
@@ -311,7 +325,7 @@ impl Worker {
     pub fn has_room(&self, extra: usize, give_way: impl Fn(QueryId) -> bool) -> bool {
         let (tasks, slots) = (self.running.len(), self.hello.slots.max(1) as usize);
         let most = self.places();
-        let mut staying = self.running.iter().filter(|(query, _)| !give_way(*query));
+        let mut staying = self.tasks_of(|query| !give_way(query));
         self.takes_work()
             && tasks < most
             && (tasks < slots + extra + self.held_up.len() || staying.nth(slots - 1).is_none())
@@ -367,7 +381,11 @@ impl Workers {
     }
 
     pub fn smallest_budget(&self) -> Option<Bytes> {
-        self.all.values().map(|worker| worker.hello.memory_budget).min()
+        self.smallest_budget
+    }
+
+    fn find_smallest_budget(&mut self) {
+        self.smallest_budget = self.all.values().map(|worker| worker.hello.memory_budget).min();
     }
 
     pub fn capacity(&self, queries: u32) -> Option<Capacity> {
@@ -421,6 +439,7 @@ impl Workers {
                 pace: Pace::default(),
             },
         );
+        self.find_smallest_budget();
         self.hear(id, now);
     }
 
@@ -459,6 +478,7 @@ impl Workers {
         self.silent.remove(&id);
         self.update(id, |worker| worker.liveness = Liveness::Silent);
         let worker = self.all.remove(&id)?;
+        self.find_smallest_budget();
         self.by_address.remove(&worker.hello.address);
         self.departed
             .insert(worker.hello.name.clone(), (worker.hello.memory_budget, worker.heard_at));

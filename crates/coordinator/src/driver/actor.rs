@@ -240,7 +240,7 @@ impl Actor {
             _ => None,
         });
         self.publish(&scheduler, changed);
-        self.driver.published.end_step();
+        self.driver.published.end_step(&scheduler);
         self.has_more_to_place = scheduler.has_more_to_place();
         MutexGuard::unlock_fair(scheduler);
         actions.into_iter().for_each(|action| self.carry_out(action));

@@ -17,6 +17,7 @@ use pivotwell_catalog::{QueryChange, SavedProfile};
 use pivotwell_planner::Planner;
 use pivotwell_protocol::profile::{Breakdown, Profile, Progress};
 use pivotwell_protocol::{Error, QueryId, Result, Term, Totals};
+use pivotwell_runtime::meter::thread_time;
 use pivotwell_scheduler::Trace;
 use serde::{Deserialize, Serialize};
 
@@ -172,13 +173,10 @@ impl Driver {
             None => {
                 // One whose term has just ended is about to leave its last profile, with that term.
                 let epoch = self.terms.get(query).map_or(0, |it| it.term.epoch);
-                let scheduler = self.scheduler.lock();
-                Some((
-                    scheduler.profile(query)?,
-                    scheduler.now(),
-                    Some(epoch),
-                    scheduler.totals(query),
-                ))
+                let (scheduler, began) = (self.scheduler.lock(), thread_time());
+                let profile = scheduler.profile(query);
+                self.steps.observe((thread_time() - began).as_secs_f64());
+                Some((profile?, scheduler.now(), Some(epoch), scheduler.totals(query)))
             }
         });
         let Ok(Some((profile, at, epoch, totals))) = std::panic::catch_unwind(drawing) else {

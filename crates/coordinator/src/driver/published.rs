@@ -3,7 +3,7 @@
 //! A cancel, a timeout and a query's totals never take the scheduler's lock: they read the copy that its
 //! thread publishes. Other questions take the lock if it soon comes free, and else get the last answer.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,7 +21,9 @@ const LONG_STEP: Duration = Duration::from_millis(20);
 pub struct Published {
     /// In microseconds since the driver's epoch. It is zero between steps.
     step_began: AtomicU64,
+    /// Every new query asks for these two, so they are published at each step.
     pub capacity: Mutex<Option<Capacity>>,
+    pub is_queue_full: AtomicBool,
     pub active_workers: Mutex<usize>,
     pub queued: Mutex<usize>,
     pub parked: Mutex<Vec<QueryId>>,
@@ -41,7 +43,9 @@ impl Published {
         self.step_began.store(now.as_micros() as u64, Relaxed);
     }
 
-    pub fn end_step(&self) {
+    pub fn end_step(&self, scheduler: &Scheduler) {
+        *self.capacity.lock() = scheduler.capacity();
+        self.is_queue_full.store(scheduler.is_queue_full(), Relaxed);
         self.step_began.store(0, Relaxed);
     }
 }
