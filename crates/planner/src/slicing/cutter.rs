@@ -28,9 +28,9 @@ const MOST_THINNING: f64 = 1024.0;
 const SMALL_FILE: f64 = 0.125;
 /// Homes of one disk share a slice only if each has less than this share of a slice's rows.
 const SMALL_HOME: f64 = 0.125;
-/// A window has at most so many slices for each home that the last one met. In a large load
+/// A window has at most so many slices for each group of homes that the last one met. In a large load
 /// each disk has long runs of rows, and a longer window would only give the same few disks more slices.
-const SLICES_A_HOME: usize = 4;
+const SLICES_A_GROUP: usize = 4;
 /// Its multiples, modulo one, fall evenly between 0 and 1.
 const GOLDEN_SHARE: f64 = 0.618_033_988_749_895;
 
@@ -75,9 +75,9 @@ pub struct Cutter {
     ruled_out: Positions,
     /// Ruled out, and due to be dealt to the next slices.
     skipped: Vec<Range<u64>>,
-    /// The homes that have been seen. A window has about one slice for each.
-    homes: BTreeSet<Home>,
-    homes_in_last_window: usize,
+    /// The groups of homes that have been seen. A window has about one slice for each.
+    groups: BTreeSet<u32>,
+    groups_in_last_window: usize,
     /// The rows whose files have been tested, those of them that were kept, and those now in slices.
     rows_tested: f64,
     rows_kept: f64,
@@ -137,8 +137,8 @@ impl Cutter {
             ready: VecDeque::new(),
             ruled_out: rows.positions().without(candidates),
             skipped: Vec::new(),
-            homes: BTreeSet::new(),
-            homes_in_last_window: 0,
+            groups: BTreeSet::new(),
+            groups_in_last_window: 0,
             rows_tested: 0.0,
             rows_kept: 0.0,
             rows_handed_out: 0.0,
@@ -253,10 +253,10 @@ impl Cutter {
         let rows_a_slice = self.sizing.rows(rows_before as f64 * self.share_kept());
         // The first slices of a long scan are its sample, so each is a window of its own.
         let is_sample = self.limits.is_some() && self.windows < SLICES_TO_EXTRAPOLATE;
-        let homes = self.homes.len().min(SLICES_A_HOME * self.homes_in_last_window);
-        let slices = if is_sample { 1 } else { homes.max(1) };
+        let groups = self.groups.len().min(SLICES_A_GROUP * self.groups_in_last_window);
+        let slices = if is_sample { 1 } else { groups.max(1) };
         let rows = rows_a_slice * slices as f64 / self.share_kept();
-        // A run may have less than a slice for each home. Several runs together have fewer slices.
+        // A run may have less than a slice for each disk. Several runs together have fewer slices.
         while self.limits.is_some()
             && !is_sample
             && self.together != Together::Neighbours
@@ -351,12 +351,9 @@ impl Cutter {
 
     fn pack_window(&mut self, window: Window) {
         self.add_run(1, window.untested);
-        let homes =
-            window.units.values().flatten().map(|unit| window.is_by_homes.then_some(unit.home));
-        let homes = BTreeSet::from_iter(homes);
-        self.homes.extend(homes.iter().flatten());
-        if !homes.is_empty() {
-            self.homes_in_last_window = homes.len();
+        self.groups.extend(window.units.keys().flatten());
+        if !window.units.is_empty() {
+            self.groups_in_last_window = window.units.len();
         }
         let homes = window.units.into_values().flat_map(|units| match window.is_by_homes {
             true => by_home(units, window.rows_a_slice),
