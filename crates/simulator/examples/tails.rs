@@ -3,10 +3,12 @@
 //! the 999 real machines in `journal/work-stays-with-its-holders.md`.
 //!
 //! The play `alone` runs such joins one at a time. `steady` does so with no machine slower than half of
-//! the fastest, `cheap` where sending costs little, and `uneven` with attempts whose costs vary. With 36000000
-//! rows on 240 machines, that has the slices and the tails of `journal/packs-and-holders-on-separate-machines.md`.
+//! the fastest, and `cheap` where sending costs little.
 //! `peak` is the peak hour at 60% of the cluster's capacity, and `killed`, `paused` and `slowed` are that
 //! with one worker struck after a third of the time.
+//!
+//! With `uneven-` before its name, rows cost twice their estimate, attempts vary, and the peak has wide short queries.
+//! With 36000000 rows on 240 machines, that has the slices and tails of `journal/packs-and-holders-on-separate-machines.md`.
 
 mod figures;
 
@@ -16,7 +18,8 @@ use std::time::Duration;
 
 use figures::{FLOOR, Figures, note};
 use pivotwell_simulator::timed::{
-    Arrivals, Cluster, Ended, Fault, Hardware, Interval, Kind, PEAK_HOUR_IN_STRIPES, Setup,
+    Arrivals, Cluster, Ended, Fault, Hardware, Interval, Kind, PEAK_HOUR_IN_STRIPES,
+    PEAK_HOUR_WITH_WIDE_QUERIES, Setup,
 };
 
 const PEAK: Duration = Duration::from_secs(45);
@@ -25,9 +28,10 @@ const LOAD: f64 = 0.6;
 fn main() -> ExitCode {
     let words: Vec<_> = std::env::args().skip(1).collect();
     let numbers: Result<Vec<u64>, _> = words.iter().skip(1).map(|word| word.parse()).collect();
-    let name = words.first().map_or("", String::as_str);
+    let play = words.first().map_or("", String::as_str);
+    let (name, is_uneven) = play.strip_prefix("uneven-").map_or((play, false), |name| (name, true));
     let play: Option<fn(&mut Cluster, &mut Figures)> = match name {
-        "alone" | "steady" | "cheap" | "uneven" => Some(alone),
+        "alone" | "steady" | "cheap" => Some(alone),
         "peak" => Some(|cluster, figures| peak(cluster, figures, None)),
         "killed" => Some(|cluster, figures| peak(cluster, figures, Some(Fault::Kill))),
         "paused" => Some(|cluster, figures| peak(cluster, figures, Some(Fault::Pause(PEAK / 9)))),
@@ -36,7 +40,7 @@ fn main() -> ExitCode {
     };
     let (Some(play), Ok(&[workers, slots, rows_a_slot, seeds])) = (play, numbers.as_deref()) else {
         eprintln!(
-            "usage: tails alone|steady|cheap|uneven|peak|killed|paused|slowed WORKERS SLOTS ROWS_A_SLOT SEEDS"
+            "usage: tails [uneven-]alone|steady|cheap|peak|killed|paused|slowed WORKERS SLOTS ROWS_A_SLOT SEEDS"
         );
         return ExitCode::FAILURE;
     };
@@ -45,13 +49,18 @@ fn main() -> ExitCode {
     if name == "cheap" {
         hardware = Hardware { sending_over_scanning: 0.2, call: 0.1e6, ..hardware };
     }
-    if name == "uneven" {
+    if is_uneven {
         hardware = Hardware { work_cost: 2.0, unevenness: 0.3, ..hardware };
     }
     let (workers, rows_a_worker) = (workers as u32, rows_a_slot * slots);
     figures::print(
         seeds,
-        |seed| Cluster::of(Setup { workers, rows_a_worker, seed }, hardware),
+        |seed| {
+            let mut cluster = Cluster::of(Setup { workers, rows_a_worker, seed }, hardware);
+            cluster.mix =
+                if is_uneven { &PEAK_HOUR_WITH_WIDE_QUERIES } else { &PEAK_HOUR_IN_STRIPES };
+            cluster
+        },
         play,
     );
     ExitCode::SUCCESS
@@ -77,7 +86,7 @@ fn alone(cluster: &mut Cluster, figures: &mut Figures) {
 fn peak(cluster: &mut Cluster, figures: &mut Figures, fault: Option<Fault>) {
     let (mut alone, mut work) = (BTreeMap::new(), BTreeMap::new());
     let (mut seconds, mut weights) = (0.0, 0.0);
-    for (kind, weight) in PEAK_HOUR_IN_STRIPES.into_iter().rev() {
+    for (kind, weight) in cluster.mix.iter().copied().rev() {
         let mut tails = [(); 3].map(|()| cluster.tail_of(kind));
         tails.sort_by_key(|it| it.took);
         alone.insert(kind, tails[1].took);
@@ -85,7 +94,7 @@ fn peak(cluster: &mut Cluster, figures: &mut Figures, fault: Option<Fault>) {
         seconds += f64::from(weight) * work[&kind].as_secs_f64();
         weights += f64::from(weight);
     }
-    (cluster.mix, cluster.users) = (&PEAK_HOUR_IN_STRIPES, 600);
+    cluster.users = 600;
     // It holds some of the latest month but one.
     let victim = cluster.setup.workers as usize / 2;
     cluster.ambush = fault.map(|fault| (cluster.now + PEAK / 3, victim, fault));

@@ -26,7 +26,7 @@ pub use hardware::Hardware;
 use machine::Machine;
 pub use machine::Meter;
 use mix::{Case, Tables};
-pub use mix::{Kind, PEAK_HOUR, PEAK_HOUR_IN_STRIPES};
+pub use mix::{Kind, PEAK_HOUR, PEAK_HOUR_IN_STRIPES, PEAK_HOUR_WITH_WIDE_QUERIES};
 use pivotwell_planner::Planner;
 use pivotwell_protocol::profile::Profile;
 use pivotwell_protocol::{Costs, Order, QueryId, Report, Settings, WorkerId};

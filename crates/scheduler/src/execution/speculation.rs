@@ -17,7 +17,7 @@ use crate::workers::{Liveness, Worker};
 /// A speculative attempt takes the core of a query only if that is due this many times later.
 const FAR_LATER: u32 = 16;
 /// A race is urgent once the first attempt is this many times longer from its end than a usual one takes.
-/// On a holder, that of a short query then takes the core of any query which is due later.
+/// On a holder, it then takes the core of any query which is due later.
 const FAR_BEHIND: f64 = 2.0;
 /// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
 const SHORTEST_TELLING: Duration = Duration::from_millis(10);
@@ -123,9 +123,11 @@ impl QueryExecution {
                 && it.slowness.factor() < LAST_WAVE
         };
         let due = |query| cx.shares.rank(query, cx.workers.slots()).0;
+        // Tasks that have been set aside may have all the usual places. A lookup's are beside busy slots.
+        let places = if length == Length::Long { length } else { Length::Short };
         let has_room_from = |it: &Worker, later: u32| {
             let gives_way = |query| due(query) / later > due(self.term.query);
-            it.is_idle() || it.running_for_others == 0 && it.has_room(0, gives_way)
+            it.is_idle() || it.running_for_others == 0 && it.has_room_for(places, 0, gives_way)
         };
         let stranger = || {
             let has_room = |it: &Worker| has_room_from(it, FAR_LATER);
@@ -139,7 +141,7 @@ impl QueryExecution {
         let usual = entry.usual(attempt.slice, entry.timing.took.as_secs_f64());
         let is_quiet = cx.workers.get(attempt.worker).is_some_and(|it| it.is_quiet(cx.now));
         let is_urgent = is_quiet || usual.is_none_or(|usual| left > FAR_BEHIND * usual);
-        let later = if is_quiet || is_urgent && length != Length::Long { 1 } else { FAR_LATER };
+        let later = if is_urgent { 1 } else { FAR_LATER };
         // The holder's own slices can be passed on, and the attempt's cannot.
         let goes_first = |it: &Worker| {
             let beside_slots = 1 + it.hello.slots as usize / 2;

@@ -23,7 +23,7 @@ const KEY: ZoneKey = ZoneKey(1);
 
 pub struct TablesInOrder {
     scans: Vec<ListedFile>,
-    shipments: Table,
+    pub shipments: Table,
     /// By the numbers of their files in `scans`.
     parts: BTreeMap<(usize, usize), Table>,
 }

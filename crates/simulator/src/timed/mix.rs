@@ -49,11 +49,17 @@ pub enum Kind {
     Month,
     /// One row group of that table, and a small table.
     Parcel,
+    /// The smaller of those tables against a broadcast. It is short, and yet needs every worker.
+    Wide,
 }
 
 /// With about the weights of `benchmarks/freight/peak_hour.toml`, on tables as a large load lays them out.
 pub const PEAK_HOUR_IN_STRIPES: [(Kind, u32); 3] =
     [(Kind::Parcel, 720), (Kind::Month, 200), (Kind::InPlace, 80)];
+
+/// The same, with the short queries that scan a whole table set apart from the long ones.
+pub const PEAK_HOUR_WITH_WIDE_QUERIES: [(Kind, u32); 4] =
+    [(Kind::Parcel, 630), (Kind::Month, 230), (Kind::Wide, 60), (Kind::InPlace, 80)];
 
 pub const PEAK_HOUR: [(Kind, u32); 5] = [
     (Kind::Lookup, 860),
@@ -134,7 +140,7 @@ impl Tables {
     }
 
     pub fn draw(&mut self, kind: Kind, random: &mut Random) -> (Case, Query) {
-        if matches!(kind, Kind::InPlace | Kind::Month | Kind::Parcel) {
+        if matches!(kind, Kind::InPlace | Kind::Month | Kind::Parcel | Kind::Wide) {
             return self.draw_in_order(kind, random);
         }
         let mut found = [self.scans[random.random_range(0..self.scans.len())].clone()];
@@ -152,7 +158,9 @@ impl Tables {
             Kind::History => &[(&self.scans, 1.0), (&self.shipments, 1e-4), (&self.depots, 1.0)],
             Kind::Star => &[(&self.scans, 1.0), (&self.customers, 1.0), (&self.depots, 1.0)],
             Kind::Join | Kind::LateSkew => &[(&self.scans, 1.0), (&self.shipments, 1.0)],
-            Kind::InPlace | Kind::Month | Kind::Parcel => unreachable!("they are drawn above"),
+            Kind::InPlace | Kind::Month | Kind::Parcel | Kind::Wide => {
+                unreachable!("they are drawn above")
+            }
         };
         let query = counted_star_of(tables.iter().map(|it| (table_of(it.0), it.1)).collect());
         let passing = tables.iter().map(|table| table.1).collect();
@@ -168,6 +176,10 @@ impl Tables {
         let query = match kind {
             Kind::Parcel => counted_star_of(vec![
                 (tables.one_row_group(random), passing),
+                (table_of(&self.depots), 1.0),
+            ]),
+            Kind::Wide => counted_star_of(vec![
+                (tables.shipments.clone(), 1.0),
                 (table_of(&self.depots), 1.0),
             ]),
             _ => tables.draw(kind, random),
