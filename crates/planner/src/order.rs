@@ -374,10 +374,12 @@ impl<'a> Search<'a> {
 
     /// The better strategy for a join, and the join with the cost of all below it.
     fn join(&self, whole: &Joined, probe: &Joined, build: &Joined) -> (Strategy, Joined) {
-        let marked = probe.set.is_power_of_two() && probe.set & self.attached != 0;
+        let is_flipped = probe.set.is_power_of_two() && probe.set & self.attached != 0;
+        // A full join is a graph of its own, and keeps its build side either way round.
+        let marked = is_flipped || self.graph.placed[0].join.kind == JoinKind::Full;
         let keyed = keyed(probe, build);
         let (probed, built) = (self.input(probe, build), self.input(build, probe));
-        let flipped = marked.then(|| self.attachment(probe.set, build.set)).flatten();
+        let flipped = is_flipped.then(|| self.attachment(probe.set, build.set)).flatten();
         let (strategy, matching) = match flipped
             .map(|it| it.0)
             .filter(|it| crate::legality::keeps_first_match(it, self.graph.estimates))
