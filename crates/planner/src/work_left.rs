@@ -69,6 +69,12 @@ impl Planner {
         }
         let below = estimates.needed_of_children(plan, needed);
         for (position, (child, needed)) in plan.children().into_iter().zip(&below).enumerate() {
+            // The tasks of the probe side read it, so it never becomes a stage.
+            if position == 1
+                && matches!(plan, Plan::Join(join) if join.strategy == Strategy::InPlace)
+            {
+                continue;
+            }
             let will_be_moved = match plan {
                 Plan::Join(join) if position == 0 => join.strategy == Strategy::Shuffle,
                 Plan::Join(join) => join.strategy != Strategy::InPlace,
