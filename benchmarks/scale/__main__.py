@@ -88,6 +88,7 @@ def parse_options() -> argparse.Namespace:
     add("--disorder", type=float, default=0.01, help="the share of rows that are out of order")
     add("--totals", type=Path, help="what the example `totals` has printed")
     add("--lie", choices=LIES, default="inverted")
+    add("--leave-out", action="append", default=[], choices=all_joins.NAMES, metavar="JOIN")
     add("--repeats", type=int, default=1)
     add("--patience", type=float, default=1, help="multiplies the time limit of each query alone")
     add("--traffic-limit", type=float, default=30, help="seconds for a query of the peak hour")

@@ -32,7 +32,7 @@ def _run(trial: Trial, name: str, variant: str, expected: Expected | None) -> Ex
 
 def all_joins(trial: Trial) -> None:
     trial.tell_the_truth()
-    for name in NAMES:
+    for name in (it for it in NAMES if it not in trial.options.leave_out):
         run = functools.partial(_run, trial, name, "true", totals.answer(trial, name))
         trial.kept(f"all {name}", run)
 

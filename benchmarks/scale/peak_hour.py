@@ -29,6 +29,8 @@ _LONG_QUERIES = 200
 _LONGEST_WITH_A_REFERENCE = 0.5
 _LIMIT_OF_A_REFERENCE = 3
 _LONGEST_TIMED_TWICE = 1.0
+#: While short queries fill the cluster, a long one waits for most of the step.
+_LIMIT_AT_FULL_LOAD = 80
 
 
 def times_alone(trial: Trial) -> tuple[list[Query], Yardstick]:
@@ -98,7 +100,8 @@ def capacity(trial: Trial) -> float:
     def measure() -> float:
         queries, yardstick = times_alone(trial)
         send = functools.partial(_without_pause, queries, trial.options.clients, trial.seconds)
-        outcomes, figures = send_from_processes(trial, send, yardstick, {it.user for it in queries})
+        users = {it.user for it in queries}
+        outcomes, figures = send_from_processes(trial, send, yardstick, users, _LIMIT_AT_FULL_LOAD)
         trial.save(capacity=round(summary.throughput(outcomes), 2), **figures)
         return summary.throughput(outcomes)
 
