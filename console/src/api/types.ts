@@ -29,6 +29,7 @@ export interface Query {
   submitted_at: number;
   seconds: number;
   progress: Progress | null;
+  forecast: Forecast | null;
   plan_version: number;
   rows_streamed: number;
   /** It reads a view that hides rows from this visitor, so its plan and counts are withheld. */
@@ -43,6 +44,13 @@ export interface Query {
   memory_peak_bytes: number;
   error: string | null;
   sqlstate: string | null;
+}
+
+export interface Forecast {
+  /** From 0 to 1, by the work of the whole plan. */
+  progress: number;
+  seconds_left: number | null;
+  reason: string | null;
 }
 
 export interface QueryDetail {

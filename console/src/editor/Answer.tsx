@@ -8,7 +8,7 @@ import { duration, plural } from "../format";
 import { Choice } from "../parts/Controls";
 import { ProblemNote } from "../parts/Notes";
 import { Plans } from "../plan/Plans";
-import { Slices, Waiting } from "../queries/Status";
+import { Cause, Progress, Waiting } from "../queries/Status";
 import { Statements, tally } from "./Statements";
 import { isInDoubt, type Script } from "./script";
 
@@ -24,8 +24,9 @@ export function Answer({ script }: { script: Script }) {
         <strong role="status">{summary(script)}</strong>
         <div className="about grow">
           {pivots > 0 && <span className="tag pivot">{plural(pivots, "pivot")}</span>}
-          {detail && <Slices query={detail.query} />}
+          {detail && <Progress query={detail.query} />}
           {detail && <Waiting query={detail.query} />}
+          {detail && <Cause query={detail.query} />}
         </div>
         {detail && (
           <>

@@ -7,7 +7,7 @@ import { bytes, count, duration, exact, moment, plural } from "../format";
 import { Choice, Search } from "../parts/Controls";
 import { Empty, ProblemNote } from "../parts/Notes";
 import { SqlText } from "../parts/SqlText";
-import { CancelButton, Slices, State, Waiting } from "./Status";
+import { CancelButton, Cause, Progress, State, Waiting } from "./Status";
 
 const SHOWN: [string, string][] = [
   ["all", "All"],
@@ -121,8 +121,9 @@ const QueryRow = memo(({ query }: { query: Query }) => (
         {query.bytes_spilled > 0 && (
           <span className="tag warn">spilled {bytes(query.bytes_spilled)}</span>
         )}
-        <Slices query={query} />
+        <Progress query={query} />
         <Waiting query={query} />
+        <Cause query={query} />
         {query.state === "failed" && <span className="line error">{query.error}</span>}
       </div>
     </td>

@@ -9,7 +9,7 @@ import { ProblemNote } from "../parts/Notes";
 import { SqlText } from "../parts/SqlText";
 import { Plans } from "../plan/Plans";
 import { Costs } from "./Costs";
-import { CancelButton, Slices, State, Waiting } from "./Status";
+import { CancelButton, Cause, Progress, State, Waiting } from "./Status";
 import { Timeline } from "./Timeline";
 
 export function QueryPage({ id }: { id: number }) {
@@ -67,8 +67,9 @@ function Heading({ query }: { query: Query }) {
         {[query.user, query.application, query.coordinator, moment(query.submitted_at)]
           .filter(Boolean)
           .join(" · ")}
-        <Slices query={query} />
+        <Progress query={query} />
         <Waiting query={query} />
+        <Cause query={query} />
       </div>
       <button type="button" onClick={edit}>
         Open in the editor

@@ -15,15 +15,35 @@ export const State = ({ query }: { query: Query }) => (
   </span>
 );
 
-export function Slices({ query: { progress, state } }: { query: Query }) {
-  if (!progress || progress.slices_known === 0 || state === "queued") return null;
+/** With no more digits than a forecast deserves. */
+function roughly(seconds: number) {
+  if (seconds < 99.5) return `${Math.max(1, Math.round(seconds))} s`;
+  if (seconds < 5970) return `${Math.round(seconds / 60)} min`;
+  return `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export function Progress({ query: { progress, forecast, state } }: { query: Query }) {
+  const slices = progress && state !== "queued" && progress.slices_known > 0 && progress;
+  if (!slices && !forecast) return null;
+  const parts = [
+    forecast && `${Math.round(100 * forecast.progress)}%`,
+    forecast?.seconds_left != null && `about ${roughly(forecast.seconds_left)} left`,
+    slices && `${exact(slices.slices_done)} of ${exact(slices.slices_known)} slices`,
+  ];
   return (
     <span className="slices">
-      <Meter share={progress.slices_done / progress.slices_known} />
-      {exact(progress.slices_done)} of {exact(progress.slices_known)} slices
+      {forecast && <Meter share={forecast.progress} />}
+      {parts.filter(Boolean).join(", ")}
     </span>
   );
 }
+
+export const Cause = ({ query: { forecast } }: { query: Query }) =>
+  forecast?.reason && (
+    <span className="cause line" title={forecast.reason}>
+      Because {forecast.reason}
+    </span>
+  );
 
 export const Waiting = ({ query }: { query: Query }) =>
   query.waiting_for && (

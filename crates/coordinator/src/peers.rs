@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use pivotwell_catalog::{Coordinator, LEASE, Roll, Unfinished};
+use pivotwell_protocol::forecast::Forecast;
 use pivotwell_protocol::{Costs, Error, QueryId, Result, SqlState, Totals};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -46,6 +47,7 @@ pub struct News {
     pub active_workers: usize,
     /// The totals of each of its queries, and what that waits for.
     queries: HashMap<QueryId, (Totals, Option<String>)>,
+    forecasts: HashMap<QueryId, Forecast>,
     /// Those of its queries that need no seat.
     parked: Vec<QueryId>,
     /// Those whose clients lose nothing if another adopts them.
@@ -110,6 +112,10 @@ impl Peers {
     /// Of another coordinator's query: its totals, and what it waits for.
     pub fn news_of(&self, query: QueryId) -> Option<(Totals, Option<String>)> {
         self.news(|news| news.queries.get(&query).cloned()).into_iter().next()
+    }
+
+    pub fn forecast_of(&self, query: QueryId) -> Option<Forecast> {
+        self.news(|news| news.forecasts.get(&query).cloned()).into_iter().next()
     }
 
     /// What the query had cost when any of its owners last spoke, alive or not.

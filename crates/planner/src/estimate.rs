@@ -115,6 +115,11 @@ impl Estimates {
             true => self.largest_source(&apply.input),
             false => self.rows(&apply.input),
         };
+        self.rows_after(apply, rows)
+    }
+
+    /// What an operator makes of so many `rows`.
+    pub fn rows_after(&self, apply: &Apply, rows: f64) -> f64 {
         match &apply.operator {
             // Nothing short of running it tells what a filter on groups leaves. Hoping for little has
             // it run first, which costs little if the hope is vain.

@@ -34,6 +34,14 @@ pub struct JoinFlow {
     pub made: f64,
 }
 
+/// The work that an attempt has done by its `counts`, in nanoseconds of a fast core.
+pub fn counted_work(counts: &Counts) -> f64 {
+    let joins = counts.joins.iter();
+    let joins = joins.map(|join| PROBED * join.probed.0 as f64 + MADE * join.made().0 as f64);
+    let read = counts.scanned.max(counts.source).0 as f64;
+    READ * read + joins.sum::<f64>() + WRITTEN * counts.written.0 as f64
+}
+
 impl Flow {
     /// The estimate for a source that passes some of the rows that it reads, and then fans out so.
     pub fn estimated(read: f64, source: f64, fanouts: &[f64], written: f64) -> Self {
@@ -186,6 +194,15 @@ impl Forecast {
         self.committed.read + self.projected.read + self.unbegun_rows + self.uncut_rows
     }
 
+    /// All slices, committed or not.
+    pub fn whole(&self) -> Flow {
+        self.remainder().plus(1.0, &self.committed)
+    }
+
+    pub fn committed_work(&self) -> f64 {
+        self.committed.work()
+    }
+
     pub fn total_work(&self) -> f64 {
         self.committed.work() + self.remainder().work()
     }
@@ -201,7 +218,7 @@ impl Forecast {
     }
 
     pub fn counted_in(&self, slice: usize) -> f64 {
-        self.of_slice(slice).map_or(0.0, |(counts, _)| Flow::counted(counts).work())
+        self.of_slice(slice).map_or(0.0, |(counts, _)| counted_work(counts))
     }
 }
 

@@ -48,9 +48,10 @@ mod translate;
 mod work_left;
 
 pub use cost::Capacity;
+pub use forecast::counted_work;
 pub use in_place::BuildTables;
 pub use planner::{Command, Planner};
 pub use profile::Versions;
 pub use relay::{Bypass, Homes, Routing, Tie};
 pub use stage::{PlannedSlice, Stage, StageScan};
-pub use work_left::WorkLeft;
+pub use work_left::{Cause, StageWork, WorkLeft};

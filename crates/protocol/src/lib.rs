@@ -4,6 +4,7 @@
 mod adaptation;
 mod buckets;
 mod error;
+pub mod forecast;
 mod format;
 mod fragment;
 mod identity;

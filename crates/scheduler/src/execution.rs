@@ -31,7 +31,8 @@ use pivotwell_protocol::{
 };
 
 use self::bounding::Underway;
-use self::need::LaterStages;
+use self::need::Outlook;
+pub use self::need::PriceLevel;
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
 use self::planning::Instruction;
 pub use self::planning::{Outcome, Planned, Planning};
@@ -88,7 +89,7 @@ pub struct QueryExecution {
     /// The slot time that the query has used.
     service: Duration,
     underway: Underway,
-    later_stages: LaterStages,
+    outlook: Outlook,
     /// One more than the times that the query has started over.
     starts: u32,
     /// Where the next search for stragglers begins.
@@ -107,6 +108,12 @@ impl QueryExecution {
 
     pub fn slices(&self) -> Progress {
         self.planner.slices()
+    }
+
+    /// What most of its remaining work is owed to.
+    pub fn describe_cause(&self) -> Option<String> {
+        let hot_key = |stage| self.trace.expenses.hottest_key(&self.planner, stage);
+        Some(self.planner.describe_cause(self.work_left().cause.as_ref()?, hot_key))
     }
 
     pub fn profile(&self, now: Duration) -> Option<Profile> {
@@ -202,7 +209,7 @@ impl QueryExecution {
             trace: Box::default(),
             service: Duration::ZERO,
             underway: Underway::default(),
-            later_stages: LaterStages::default(),
+            outlook: Outlook::default(),
             starts: 1,
             next_to_examine: AttemptId::default(),
         }
@@ -376,7 +383,7 @@ impl QueryExecution {
                     self.ledger.divide_slice(stage, slice, parts);
                 }
                 Command::Stop(stage) => {
-                    self.later_stages.is_stale = true;
+                    self.outlook.is_stale = true;
                     let dismissed = self.ledger.retire(stage);
                     self.dismiss(cx, dismissed, DiscardReason::Pivot);
                 }
@@ -405,7 +412,7 @@ impl QueryExecution {
     }
 
     fn launch(&mut self, cx: &Context<'_>, mut entry: StageEntry, digest: u64) {
-        self.later_stages.is_stale = true;
+        self.outlook.is_stale = true;
         self.trace.launched(cx.now, &entry.stage);
         self.journal.note_launch(digest);
         if let Some(takeover) = &self.takeover {
@@ -437,7 +444,6 @@ impl QueryExecution {
         if self.state.has_ended() {
             return;
         }
-        self.later_stages.refresh(&self.planner, cx.now);
         self.send_planner_away(cx);
         self.releases.collect(cx, self.term.query, &self.ledger);
         let delivered = self.releases.deliver(cx, self.term.query, &self.journal);
@@ -465,6 +471,7 @@ impl QueryExecution {
         else {
             return;
         };
+        self.underway.note_counts(id, counts);
         let rows = self.ledger.stage(stage).stage.slices[slice].positions.len().max(1);
         if let Some(locality) = self.ledger.locality_mut(stage) {
             locality.note_share(&attempt, counts.scanned.0 as f64 / rows as f64, cx.now);

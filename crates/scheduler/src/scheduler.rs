@@ -1,5 +1,6 @@
 //! The state machine over all queries: it routes events, admits queries and shares out the slots.
 
+mod forecasts;
 mod room;
 mod scratch;
 
@@ -16,6 +17,7 @@ use pivotwell_protocol::{
     WorkerId,
 };
 
+use self::forecasts::Forecasts;
 use self::scratch::ScratchSpace;
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::context::Context;
@@ -51,6 +53,7 @@ pub struct Scheduler {
     due_orders: DueOrders,
     restarts: Restarts,
     scratch: ScratchSpace,
+    forecasts: Forecasts,
     /// By name, the workers that must hand a replica of the catalog over before they leave.
     catalog_replicas: BTreeSet<String>,
     /// The names of the workers that last went without a drain. They may be back.
@@ -506,6 +509,7 @@ impl Scheduler {
             execution.search_for_files(cx);
         });
         self.tend_scratch_space(actions);
+        self.count_overtaking();
         self.displace_extra_tasks(actions);
         self.even_out_admission(actions);
         self.admit_and_place(actions, usize::MAX);
@@ -615,13 +619,14 @@ impl Scheduler {
         actions: &mut Vec<Action>,
         act: impl FnOnce(&mut QueryExecution, &mut Context<'_>),
     ) {
-        let Self { now, workers, shares, .. } = self;
+        let Self { now, workers, shares, forecasts, .. } = self;
         let reboot_wait = self.limits.reboot_wait;
         let mut cx = Context { now: *now, reboot_wait, workers, shares, actions };
         let Some(execution) = self.running.get_mut(&query) else { return };
         let step = || {
             act(execution, &mut cx);
             execution.flush(&mut cx);
+            execution.reweigh(cx.now, cx.workers, &mut forecasts.prices);
         };
         if catch_unwind(AssertUnwindSafe(step)).is_err() {
             execution.fail_after_panic();
@@ -648,6 +653,7 @@ impl Scheduler {
             self.wanting.remove(&query);
             self.admission.remove(query);
             self.shares.close(query, used);
+            self.forecasts.note_end(query, used);
         }
     }
 

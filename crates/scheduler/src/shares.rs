@@ -156,6 +156,15 @@ impl Shares {
         self.accounts.get(&query).map(|account| account.user)
     }
 
+    pub fn wants_any(&self, query: QueryId) -> bool {
+        self.accounts.get(&query).is_some_and(|it| !it.need.wanted.is_zero())
+    }
+
+    /// The query's part of the division, where a user's only query has 1.
+    pub fn part_of(&self, query: QueryId) -> f64 {
+        self.user(query).map_or(1.0, |user| 1.0 / f64::from(self.users[user].sharers().max(1)))
+    }
+
     /// `used` is all the slot time that it has had.
     pub fn close(&mut self, query: QueryId, used: Duration) {
         self.revise(query, Need { used, ..Need::default() });

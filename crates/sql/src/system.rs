@@ -20,6 +20,7 @@ use arrow::datatypes::Schema;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use futures::StreamExt;
 use pivotwell_catalog::{Catalog, Coordinator, PUBLIC, QueryFilter, Table, TableDefinition};
+use pivotwell_protocol::forecast::Forecast;
 use pivotwell_protocol::profile::Breakdown;
 use pivotwell_protocol::{Bytes, Error, Identity, Mount, QueryId, Result, Totals};
 
@@ -48,6 +49,9 @@ pub trait Live: Send + Sync + 'static {
     fn profiled(&self, ids: Range<u64>, limit: usize) -> Result<Vec<QueryId>>;
 
     fn breakdown(&self, query: QueryId) -> Result<Option<Breakdown>>;
+
+    /// Of a query that has not ended, whoever may see it.
+    fn forecast(&self, query: QueryId) -> Option<Forecast>;
 
     /// Why a query that has not ended is not computing.
     fn waiting_for(&self, query: QueryId) -> Option<String>;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pivotwell_planner::Capacity;
+use pivotwell_protocol::forecast::Forecast;
 use pivotwell_protocol::profile::Progress;
 use pivotwell_protocol::{QueryId, Totals};
 use pivotwell_scheduler::{Scheduler, Wait};
@@ -35,6 +36,7 @@ pub struct PublishedQuery {
     /// As of the last tick, or of any later step that released rows or saved.
     pub totals: Mutex<Option<Totals>>,
     pub progress: Mutex<Option<Progress>>,
+    pub forecast: Mutex<Option<Forecast>>,
     pub wait: Mutex<Option<Wait>>,
 }
 
@@ -51,6 +53,11 @@ impl Published {
 }
 
 impl Driver {
+    /// Of a query that this coordinator is running. It counts rows that a view may hide from its user.
+    pub fn forecast(&self, query: QueryId) -> Option<Forecast> {
+        self.latest(&self.terms.get(query)?.published.forecast, |it| it.forecast(query))
+    }
+
     /// `None` if the scheduler is in a long step.
     pub(super) fn if_free<T>(&self, ask: impl FnOnce(&mut Scheduler) -> T) -> Option<T> {
         let stepping_for = match self.published.step_began.load(Relaxed) {

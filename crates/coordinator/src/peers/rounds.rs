@@ -168,6 +168,7 @@ impl Rounds {
                 news.movable.extend((!owned.is_tied.load(Relaxed)).then_some(query));
                 let wait = || driver.wait(query).map(|wait| wait.to_string());
                 news.queries.extend(driver.totals(query).map(|totals| (query, (totals, wait()))));
+                news.forecasts.extend(driver.forecast(query).map(|it| (query, it)));
             }
         }
         let (at, seats, told) = &self.renewed;

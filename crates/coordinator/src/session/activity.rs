@@ -330,17 +330,3 @@ impl Sessions {
         Ok(true)
     }
 }
-
-/// The last query that a statement has sent to the cluster. Clones share it.
-#[derive(Clone, Default)]
-pub struct LatestQuery(Arc<Mutex<Option<QueryId>>>);
-
-impl LatestQuery {
-    pub fn get(&self) -> Option<QueryId> {
-        *self.0.lock()
-    }
-
-    pub fn set(&self, query: QueryId) {
-        *self.0.lock() = Some(query);
-    }
-}

@@ -9,9 +9,10 @@ use pivotwell_protocol::{Identity, Result, Totals};
 use pivotwell_sql::tables::Tables;
 use pivotwell_sql::tables::remote::Listings;
 
-use super::activity::{Activity, LatestQuery};
+use super::activity::Activity;
 use super::history::Record;
 use super::jobs::Inputs;
+use super::notices::LatestQuery;
 use super::pg_catalog::Viewer;
 use super::planning::{self, Planning};
 use super::transaction::Snapshot;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use pivotwell_catalog::{Catalog, Coordinator};
+use pivotwell_protocol::forecast::Forecast;
 use pivotwell_protocol::profile::Breakdown;
 use pivotwell_protocol::{QueryId, Result, Totals};
 use pivotwell_sql::system::{self, WorkerRow};
@@ -142,6 +143,10 @@ impl system::Live for LiveCluster {
 
     fn breakdown(&self, query: QueryId) -> Result<Option<Breakdown>> {
         self.driver.breakdown(query)
+    }
+
+    fn forecast(&self, query: QueryId) -> Option<Forecast> {
+        self.driver.forecast(query).or_else(|| self.peers.forecast_of(query))
     }
 
     fn waiting_for(&self, query: QueryId) -> Option<String> {

@@ -60,6 +60,7 @@ impl Session {
             Ok(Some((take_over(&engine, term, user.name, Some(from)).await?, cursor)))
         });
         let (taken, cursor) = resuming.await?.unzip();
+        self.latest_query.set(query);
         let (schema, source, record) = match taken {
             Some((running, record)) => {
                 (running.schema().clone(), Source::Cluster(Box::new(running)), Some(record))

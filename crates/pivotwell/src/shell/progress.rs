@@ -26,6 +26,9 @@ const TIME_FOR_LAST_LOOK: Duration = Duration::from_secs(1);
 const BAR: &str = "{spinner:.cyan} {bar:30.cyan/dim} {elapsed:>3}  {msg}";
 /// The bar before its message, and room after it for the terminal's echo of Ctrl-C.
 const BAR_COLUMNS: usize = 42;
+const BAR_STEPS: u64 = 1000;
+/// With more seconds left, a line under the bar says why.
+const WORTH_A_REASON: f64 = 3.0;
 
 /// Says nothing if it is not wanted.
 pub struct Reporter(Option<Watching>);
@@ -92,13 +95,18 @@ async fn watch(
         if is_last.is_none() {
             return;
         }
-        if progress.slices_known > 0 {
-            bar.set_length(progress.slices_known);
-            bar.set_position(progress.slices_done);
+        if let Some(forecast) = &progress.forecast {
+            bar.set_length(BAR_STEPS);
+            bar.set_position((forecast.progress * BAR_STEPS as f64) as u64);
         }
         let room = usize::from(Term::stderr().size().1).saturating_sub(BAR_COLUMNS);
         let message = message(&progress, rows.load(Ordering::Relaxed));
-        bar.set_message(truncate_str(&harmless(&message), room, "…").into_owned());
+        let mut lines = truncate_str(&harmless(&message), room, "…").into_owned();
+        let forecast = progress.forecast.filter(|it| it.seconds_left > Some(WORTH_A_REASON));
+        if let Some(reason) = forecast.and_then(|it| it.reason) {
+            lines += &format!("\n  {}", style(harmless(&reason)).dim().for_stderr());
+        }
+        bar.set_message(lines);
         if began.elapsed() > LONG && bar.is_hidden() {
             bar.set_draw_target(ProgressDrawTarget::stderr());
         }
@@ -125,10 +133,13 @@ fn line(Adaptation { version, kind, reason, .. }: &Adaptation) -> String {
 }
 
 fn message(progress: &Progress, rows: u64) -> String {
-    let Progress { slices_done, slices_known, waiting_for, .. } = progress;
+    let Progress { slices_done, slices_known, waiting_for, forecast, .. } = progress;
+    let share = forecast.as_ref().map(|it| format!("{:.0}%", 100.0 * it.progress));
+    let time =
+        forecast.as_ref().filter(|it| it.seconds_left >= Some(1.0)).and_then(|it| it.time_left());
     let (done, known) = (HumanCount(*slices_done), HumanCount(*slices_known));
     let slices = (*slices_known > 0).then(|| format!("{done} of {known} slices"));
     let rows = (rows > 0).then(|| format!("{} rows", HumanCount(rows)));
     let waiting = waiting_for.as_ref().map(|what| format!("waiting for {what}"));
-    [slices, rows, waiting].into_iter().flatten().collect::<Vec<_>>().join(", ")
+    [share, time, slices, rows, waiting].into_iter().flatten().collect::<Vec<_>>().join(", ")
 }

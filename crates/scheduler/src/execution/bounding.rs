@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pivotwell_planner::counted_work;
 use pivotwell_protocol::profile::DiscardReason;
-use pivotwell_protocol::{AttemptId, StageId, WorkerId};
+use pivotwell_protocol::{AttemptId, Counts, StageId, WorkerId};
 
 use super::QueryExecution;
 use crate::context::Context;
@@ -35,8 +36,31 @@ const ONE_AT_RANDOM_IN: usize = 5;
 /// The slot time that the running attempts have reported.
 #[derive(Debug, Default)]
 pub struct Underway {
-    each: BTreeMap<AttemptId, Duration>,
+    each: BTreeMap<AttemptId, Advance>,
     all: Duration,
+}
+
+/// How far an attempt has got, or several have.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Advance {
+    pub had: Duration,
+    /// The part of that before its first row.
+    pub starting: Duration,
+    pub read: f64,
+    /// Its [`counted_work`].
+    pub work: f64,
+    /// How many attempts have been added.
+    pub count: f64,
+}
+
+impl Advance {
+    pub fn add(&mut self, other: Self, times: u32) {
+        self.had += other.had * times;
+        self.starting += other.starting * times;
+        self.read += other.read * f64::from(times);
+        self.work += other.work * f64::from(times);
+        self.count += f64::from(times);
+    }
 }
 
 impl Underway {
@@ -45,7 +69,20 @@ impl Underway {
     }
 
     pub fn end(&mut self, attempt: AttemptId) {
-        self.all -= self.each.remove(&attempt).unwrap_or_default();
+        self.all -= self.each.remove(&attempt).unwrap_or_default().had;
+    }
+
+    pub fn of(&self, attempt: AttemptId) -> Advance {
+        self.each.get(&attempt).copied().unwrap_or_default()
+    }
+
+    /// They come right after the slot time of the same heartbeat.
+    pub fn note_counts(&mut self, attempt: AttemptId, counts: &Counts) {
+        let Some(it) = self.each.get_mut(&attempt) else { return };
+        (it.read, it.work) = (counts.scanned.max(counts.source).0 as f64, counted_work(counts));
+        if it.work == 0.0 {
+            it.starting = it.had;
+        }
     }
 }
 
@@ -86,7 +123,7 @@ impl QueryExecution {
     /// A running attempt has had a slot for so much `more` time.
     pub(super) fn note_slot_time(&mut self, id: AttemptId, more: Duration) {
         if let Some(&attempt) = self.ledger.attempts().get(&id) {
-            let had = self.underway.each.entry(id).or_default();
+            let had = &mut self.underway.each.entry(id).or_default().had;
             *had += more;
             self.underway.all += more;
             self.ledger.note_unfinished(&attempt, *had);
@@ -128,7 +165,7 @@ impl QueryExecution {
         if SHARE_OF_CALM / cx.workers.faults_a_second(cx.now) >= LONGEST_AIM {
             return;
         }
-        let overlong = self.underway.each.iter().filter(|&(id, had)| {
+        let overlong = self.underway.each.iter().filter(|&(id, Advance { had, .. })| {
             let Some(attempt) = self.ledger.attempts().get(id) else { return false };
             let (entry, had) = (self.ledger.stage(attempt.stage), had.as_secs_f64());
             if had <= TOLERANCE * SHORTEST_AIM {

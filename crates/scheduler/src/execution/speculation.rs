@@ -37,7 +37,6 @@ impl QueryExecution {
         let SliceEntry { weight, depth, .. } = entry.slices[won.slice];
         let growth = if depth > 0 { weight } else { weight.max(1.0) };
         cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy.div_f64(growth));
-        self.later_stages.note_commit(entry.stage.usual.mul_f64(growth), counts.busy);
         if entry.timing.commits >= FEWEST_TELLING
             && let Some(usual) = entry.usual(won.slice, entry.timing.busy.as_secs_f64())
             && usual > SHORTEST_TELLING.as_secs_f64()

@@ -21,6 +21,10 @@ const HOT_SHARE_DIVISOR: u64 = 20;
 const MOST_KEYS_NAMED: usize = 3;
 
 impl Expenses {
+    pub fn hottest_key(&self, planner: &Planner, stage: StageId) -> Option<String> {
+        self.stages.get(&stage)?.name_hot_keys(planner, stage).into_iter().next()
+    }
+
     /// `stages` are those of the timeline, each with the time of its longest attempt. Their times
     /// count from `began`.
     pub fn breakdown<'a>(

@@ -24,6 +24,7 @@ use arrow_flight::sql::{Any, ProstMessageExt, TicketStatementQuery};
 use arrow_flight::{FlightData, FlightInfo};
 use bytes::Bytes;
 pub(super) use pivotwell_coordinator::session::arrow_parameters::malformed;
+use pivotwell_protocol::forecast::Forecast;
 use pivotwell_protocol::{
     Adaptation, Bookmark, Checkpoint, Error, QueryId, Result, Rows, SqlState,
 };
@@ -62,6 +63,7 @@ pub struct Progress {
     pub slices_done: u64,
     /// It grows as stages begin.
     pub slices_known: u64,
+    pub forecast: Option<Forecast>,
     pub pivots: Vec<Adaptation>,
 }
 

@@ -351,7 +351,8 @@ impl FlightSession {
         let (slices_done, slices_known) =
             slices.map_or((0, 0), |it| (it.slices_done, it.slices_known));
         let waiting_for = self.server.engine.driver.wait(query).map(|wait| wait.to_string());
-        Ok(Progress { query: Some(query), waiting_for, slices_done, slices_known, pivots })
+        let (query, forecast) = (Some(query), self.server.engine.driver.forecast(query));
+        Ok(Progress { query, waiting_for, slices_done, slices_known, forecast, pivots })
     }
 }
 

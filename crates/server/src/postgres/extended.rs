@@ -20,7 +20,7 @@ pub use self::saved::{SavedPortal, SavedStatement};
 use super::connection::Connection;
 use super::gateway::Resumed;
 use super::types::{Columns, Format, declared_parameter, inferred_type, row_description};
-use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, violation};
+use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, notice_response, violation};
 use super::{parameters, type_lookup};
 use pivotwell_coordinator::session::{
     Answer, Charge, Done, Outcome, Parameter, Release, ReturnedCheck, Session, Statement,
@@ -391,7 +391,20 @@ impl Connection {
             return Ok(Outcome::Done(Done::tagged(tag)));
         }
         self.lend_portal(statement.cursor().map(String::from)).await?;
-        let outcome = self.session.execute(statement, parameters, is_last).await;
+        let mut notices = self.session.notices();
+        let mut running = self.session.execute(statement, parameters, is_last);
+        let outcome = loop {
+            tokio::select! {
+                biased;
+                outcome = &mut running => break outcome,
+                notice = notices.next() => self.outbox.push(notice_response(&notice)),
+            }
+            // A gateway would hold it until the next mark, and a batch's replies must wait for its end.
+            if self.link.is_none() && self.batch.is_none() {
+                self.outbox.flush_without_waiting();
+            }
+        };
+        drop(running);
         self.session.lend(None);
         outcome
     }
@@ -424,7 +437,7 @@ impl Connection {
 
     /// Lets go of what the statement released, and returns its tag.
     pub(super) async fn apply(&mut self, done: Done) -> String {
-        done.notice.inspect(|it| self.outbox.push(super::wire::notice_response(it)));
+        done.notice.inspect(|it| self.outbox.push(notice_response(it)));
         for release in done.releases {
             match release {
                 Release::Prepared(Some(name)) => drop(self.prepared.remove(&name)),

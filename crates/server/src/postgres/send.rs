@@ -8,15 +8,18 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pivotwell_protocol::{Result, SqlState};
+use tokio::time::sleep_until;
 
 use super::connection::Connection;
 use super::copy::CopyWriter;
 use super::rows::RowEncoder;
 use super::types::Format;
+use super::wire::notice_response;
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::memory::{Held, Meter, ORDINARY_BYTES};
 use pivotwell_coordinator::session::{Answer, CopyFormat, CopyOptions};
@@ -118,21 +121,28 @@ impl Connection {
         let mut marks = self.row_marks(answer, rows.start).await.zip(self.link.as_mut());
         let parts = (&self.session, &self.prepared);
         let (interrupt, outbox) = (self.session.interrupt(), &mut self.outbox);
-        let meter = self.session.meter();
+        let (meter, mut notices) = (self.session.meter(), self.session.notices());
         let sending = async {
             let (mut sent, mut encodings) = (rows.start, encodings(answer, layout, meter, rows));
             loop {
-                let next = match &mut marks {
-                    Some((marks, link)) if let Some(deadline) = marks.short_until() => {
-                        let Ok(next) = tokio::time::timeout_at(deadline, encodings.next()).await
-                        else {
-                            marks.note_rows(0, link, parts, outbox).await?;
-                            interrupt.guard(outbox.flush()).await?;
-                            continue;
-                        };
-                        next
+                let short_until = marks.as_ref().and_then(|(marks, _)| marks.short_until());
+                let no_longer_short = OptionFuture::from(short_until.map(sleep_until));
+                let next = tokio::select! {
+                    biased;
+                    next = encodings.next() => Some(next),
+                    notice = notices.next() => {
+                        outbox.push(notice_response(&notice));
+                        None
                     }
-                    _ => encodings.next().await,
+                    Some(()) = no_longer_short => None,
+                };
+                let Some(next) = next else {
+                    // A gateway passes on only what a mark follows.
+                    if let Some((marks, link)) = &mut marks {
+                        marks.note_rows(0, link, parts, outbox).await?;
+                    }
+                    interrupt.guard(outbox.flush()).await?;
+                    continue;
                 };
                 let Some((mut encoding, _held)) = next.transpose()? else { break };
                 sent += encoding.rows.end as u64;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
+use futures::FutureExt;
 use pgwire::messages::response::NoticeResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 pub use pivotwell_coordinator::pg_types::check_text;
@@ -153,6 +154,11 @@ impl Outbox {
             Ok(()) => self.waiting.extend_from_slice(&encoded),
             Err(error) => self.push(error_response("ERROR", &Error::internal(error))),
         }
+    }
+
+    /// Sends as much as the socket takes at once.
+    pub fn flush_without_waiting(&mut self) {
+        let _ = self.flush().now_or_never();
     }
 
     /// For whoever encodes whole messages in place.

@@ -1,5 +1,6 @@
 //! The columns of each system table. A table's schema is that of its batch of no rows.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -7,7 +8,10 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use chrono::{DateTime, Utc};
-use pivotwell_catalog::{AdaptationRecord, Coordinator, Health, QueryRecord, Table, User};
+use pivotwell_catalog::{
+    AdaptationRecord, Coordinator, Health, QueryRecord, QueryState, Table, User,
+};
+use pivotwell_protocol::forecast::Forecast;
 use pivotwell_protocol::{Error, Identity, Result};
 
 use super::{Live, WorkerRow};
@@ -20,6 +24,14 @@ pub fn queries(
 ) -> Result<RecordBatch> {
     let totals =
         |it: &QueryRecord| reader.filter(|reader| it.is_open_to(reader)).map(|_| it.totals);
+    let forecast = |it: &QueryRecord| match totals(it).and(Some(it.state))? {
+        QueryState::Finished => {
+            Some(Forecast { progress: 1.0, seconds_left: Some(0.0), ..Forecast::default() })
+        }
+        _ => it.finished_at.is_none().then(|| live.forecast(it.id))?,
+    };
+    let forecasts: HashMap<_, _> =
+        rows.iter().filter_map(|it| Some((it.id, forecast(it)?))).collect();
     Columns::of(rows)
         .count("query_id", |it| it.id.0)
         .text("application_name", |it| Some(&it.application_name))
@@ -49,6 +61,9 @@ pub fn queries(
         .count("outputs_discarded", |it| totals(it).map(|it| it.costs.outputs_discarded))
         .real("idle_seconds", |it| totals(it).map(|it| it.costs.idle.as_secs_f64()))
         .count("detours", |it| totals(it).map(|it| it.costs.detours))
+        .real("progress", |it| Some(forecasts.get(&it.id)?.progress))
+        .real("forecast_seconds_left", |it| forecasts.get(&it.id)?.seconds_left)
+        .text("forecast_reason", |it| forecasts.get(&it.id)?.reason.clone())
         .finish()
 }
 

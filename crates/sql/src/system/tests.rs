@@ -24,6 +24,10 @@ impl Live for OneBusyWorker {
         Ok(None)
     }
 
+    fn forecast(&self, _: QueryId) -> Option<Forecast> {
+        None
+    }
+
     fn waiting_for(&self, _: QueryId) -> Option<String> {
         None
     }
