@@ -23,6 +23,8 @@ RUNS = [
     ["tests.checker.operators"],
     ["tests.checker.surprises"],
     ["tests.checker.hostile"],
+    ["tests.checker.parking"],
+    ["tests.checker.crowd"],
     ["tests.checker.writes.keys"],
     ["tests.checker.writes.changes"],
     ["tests.checker.writes.loads"],

@@ -147,6 +147,8 @@ class Record:
     #: Statements that were meant to fail, and how often workers restarted themselves.
     hostile: list[Query] = field(default_factory=list)
     own_restarts: int = 0
+    #: The tags of the queries that were parked, and then resumed.
+    resumed: set[str] = field(default_factory=set)
     restarted_pids: set[int] = field(default_factory=set)
 
     def faults_during(self, query: Query) -> list[Fault]:

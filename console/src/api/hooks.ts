@@ -12,7 +12,7 @@ export const cache = new QueryClient({
   },
 });
 
-export const isActive = (query: Query) => query.state === "queued" || query.state === "running";
+export const isActive = (query: Query) => ["queued", "running", "parked"].includes(query.state);
 
 /** The overview costs the coordinator little, so it is the first to tell of one that hangs. */
 const OVERVIEW_TIMEOUT_MS = 15_000;

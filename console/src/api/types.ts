@@ -16,7 +16,7 @@ export interface Overview {
   workers_lost: string[];
 }
 
-export type QueryState = "queued" | "running" | "finished" | "failed" | "cancelled";
+export type QueryState = "queued" | "running" | "parked" | "finished" | "failed" | "cancelled";
 
 export interface Query {
   id: number;

@@ -26,6 +26,7 @@ mod restored;
 mod rights;
 pub(crate) mod store;
 mod update;
+mod used_rights;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub use self::grants::{GrantAction, GrantChange};
 pub use self::names::{QualifiedName, TEMPORARY_ALIAS, WrittenName, is_temporary};
 pub use self::rights::{Actor, Need, Principal};
 pub use self::update::{DirectoryUpdate, MapUpdate};
+pub use self::used_rights::UsedRight;
 use crate::contents::Edit;
 use crate::{Catalog, PUBLIC, Users};
 

@@ -45,6 +45,7 @@ pub enum QueryState {
     Finished,
     Failed,
     Cancelled,
+    Parked,
 }
 
 /// A row of `system.queries`.
@@ -53,6 +54,8 @@ pub struct QueryRecord {
     pub id: QueryId,
     pub application_name: String,
     pub user: Owner,
+    /// The group on whose share it ran.
+    pub group: Option<String>,
     pub sql: String,
     pub state: QueryState,
     pub submitted_at: DateTime<Utc>,
@@ -153,10 +156,22 @@ impl Catalog {
         user: impl Into<Owner>,
         sql: &str,
     ) -> Result<Term> {
+        self.begin_query_for(None, application, user, sql)
+    }
+
+    /// The same, on the share of a `group`.
+    pub fn begin_query_for(
+        &self,
+        group: Option<String>,
+        application: &str,
+        user: impl Into<Owner>,
+        sql: &str,
+    ) -> Result<Term> {
         let term = Term::first(self.next_query_id()?);
         let (application, user, sql) = (application.into(), user.into(), sql.into());
         let (owner, member) = self.member();
-        let begin = QueryChange::Begin { owner, coordinator: member.name, application, user, sql };
+        let begin =
+            QueryChange::Begin { owner, coordinator: member.name, application, user, group, sql };
         self.record_now(term, begin).map(|()| term).inspect_err(|error| {
             // The row may yet be written.
             let end = QueryChange::End { totals: Totals::default(), error: Some(error.clone()) };
@@ -289,7 +304,7 @@ fn select_queries(sql: &str) -> String {
              finished_at, plan_version, rows_streamed, bytes_shuffled, bytes_broadcast,
              bytes_spilled, attempts_retried, error, sqlstate, coordinator, epoch, concealed,
              {ACCOUNT}, cpu, cpu_discarded, queued, idle, bytes_scanned, memory_peak,
-             outputs_discarded, detours
+             outputs_discarded, detours, group_name
          FROM queries"
     )
 }
@@ -299,6 +314,7 @@ fn read_query(row: &Row) -> Result<QueryRecord> {
         id: row.get(0)?,
         application_name: row.get(1)?,
         user: Owner { name: row.get(2)?, account: Some(row.get(18)?).filter(|id| *id != 0) },
+        group: row.get(27)?,
         sql: row.get(3)?,
         state: variant(row.get(4)?)?,
         submitted_at: row.get(5)?,

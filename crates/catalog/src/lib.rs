@@ -71,7 +71,7 @@ pub use directory::{
     Acl, Actor, AttachedCatalog, Directory, DirectoryChange, DirectoryUpdate, Grant, GrantAction,
     GrantChange, Index, MapUpdate, Namespace, Need, Object, Principal, Privilege, QualifiedName,
     RelationEntry, RelationId, RelationKind, RoleId, SchemaEntry, SchemaId, TEMPORARY_ALIAS,
-    ViewLinks, WrittenName, is_temporary,
+    UsedRight, ViewLinks, WrittenName, is_temporary,
 };
 pub use gateway_sessions::{CommitStatus, SessionCommit, SessionTerm};
 pub use history::{

@@ -70,6 +70,7 @@ const MIGRATIONS: &[Migration] = &[
     migration!("gateway-sessions"),
     migration!("table-versions"),
     migration!("loaded-files"),
+    migration!("forecasts"),
 ];
 
 /// Rises with every change of the layout.

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
+use pivotwell_protocol::parking::{Directive, DirectiveKind};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term};
 use pivotwell_replication::Origin;
 
@@ -54,6 +55,7 @@ pub struct Unfinished {
     /// It has a journal, and so can be taken over.
     pub recoverable: bool,
     pub cancel_requested: bool,
+    pub directive: Option<Directive>,
 }
 
 /// All coordinators and all unfinished queries, at one moment.
@@ -160,7 +162,7 @@ impl Catalog {
             let queries = db.map(
                 "SELECT query_id, epoch, owner, user_name, submitted_at, state = 'queued',
                      EXISTS (SELECT 1 FROM journals WHERE query_id = queries.query_id),
-                     cancel_requested
+                     cancel_requested, directives, directive
                  FROM queries WHERE finished_at IS NULL",
                 &[],
                 read_unfinished,
@@ -208,6 +210,14 @@ impl Catalog {
         let marked =
             self.database().write_rows(Durability::Soon, |db| db.execute(sql, &values![query]));
         Ok(marked? > 0)
+    }
+
+    /// Asks the query's owner, whichever it is, to park or to resume it.
+    pub fn direct(&self, query: QueryId, kind: DirectiveKind) -> Result<()> {
+        let sql = "UPDATE queries SET directives = directives + 1, directive = $2
+             WHERE query_id = $1 AND finished_at IS NULL";
+        let directive = values![query, kind as usize];
+        self.database().write_rows(Durability::Soon, |db| db.execute(sql, &directive).map(drop))
     }
 
     /// Tells this catalog, and so its cluster, from every other.
@@ -258,6 +268,7 @@ fn read_coordinator(row: &Row) -> Result<Coordinator> {
 }
 
 fn read_unfinished(row: &Row) -> Result<Unfinished> {
+    let (number, kind) = (row.get(8)?, DirectiveKind::ALL.get(row.get::<usize>(9)?));
     Ok(Unfinished {
         term: Term { query: row.get(0)?, epoch: row.get(1)? },
         owner: row.get(2)?,
@@ -266,6 +277,7 @@ fn read_unfinished(row: &Row) -> Result<Unfinished> {
         queued: row.get(5)?,
         recoverable: row.get(6)?,
         cancel_requested: row.get(7)?,
+        directive: kind.filter(|_| number > 0).map(|&kind| Directive { number, kind }),
     })
 }
 

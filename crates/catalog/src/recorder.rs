@@ -34,9 +34,11 @@ pub enum QueryChange {
         coordinator: String,
         application: String,
         user: Owner,
+        group: Option<String>,
         sql: String,
     },
     Queued(bool),
+    Parked,
     Save(Save),
     /// What its latest profile adds up to. A query that another coordinator fails keeps these costs.
     Spent(Totals),
@@ -258,6 +260,7 @@ fn must_be_durable(pending: &Pending) -> bool {
         QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
         QueryChange::Begin { .. } | QueryChange::Queued(_) | QueryChange::Spent(_) => false,
         QueryChange::GoesOn | QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
+        QueryChange::Parked => false,
     }
 }
 
@@ -284,8 +287,9 @@ fn first_after_its_end(batch: &[Pending]) -> Option<usize> {
 }
 
 const BEGIN: &str = "INSERT INTO queries
-        (query_id, owner, coordinator, application_name, user_name, sql, state, submitted_at, account)
-    VALUES ($1, $2, $3, $4, $5, $6, 'running', $7, $8) ON CONFLICT DO NOTHING";
+        (query_id, owner, coordinator, application_name, user_name, sql, state, submitted_at, account,
+         group_name)
+    VALUES ($1, $2, $3, $4, $5, $6, 'running', $7, $8, $9) ON CONFLICT DO NOTHING";
 
 /// Serves every other change, and locks the row against a takeover until the transaction ends. An
 /// end that has committed before passes again, by its time. A write that has committed is finished,
@@ -376,7 +380,7 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
             QueryChange::End { .. } => ended.push(values![term.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
             QueryChange::Queued(_) | QueryChange::RolledBack | QueryChange::Spent(_) => {}
-            QueryChange::GoesOn => {}
+            QueryChange::GoesOn | QueryChange::Parked => {}
             QueryChange::Uncommitted(_) | QueryChange::Publishing => {}
         }
     }
@@ -391,6 +395,7 @@ fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
         QueryChange::End { .. } => ends.next() != Some(&1),
         QueryChange::Uncommitted(_) | QueryChange::Spent(_) => false,
         QueryChange::Queued(_)
+        | QueryChange::Parked
         | QueryChange::Publishing
         | QueryChange::Save(_)
         | QueryChange::GoesOn => updates.next() != Some(&1),
@@ -414,12 +419,23 @@ pub(crate) fn finish_write(db: &Transaction, term: Term) -> Result<()> {
     Ok(())
 }
 
-fn begin(pending: &Pending) -> Option<[Value; 8]> {
-    let QueryChange::Begin { owner, coordinator, application, user, sql } = &pending.change else {
+fn begin(pending: &Pending) -> Option<[Value; 9]> {
+    let QueryChange::Begin { owner, coordinator, application, user, group, sql } = &pending.change
+    else {
         return None;
     };
     let (query, account) = (pending.term.query, crate::history::stored_account(Some(user)));
-    Some(values![query, owner, coordinator, application, user.name, sql, pending.at, account])
+    Some(values![
+        query,
+        owner,
+        coordinator,
+        application,
+        user.name,
+        sql,
+        pending.at,
+        account,
+        group
+    ])
 }
 
 fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
@@ -432,6 +448,7 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         QueryChange::Queued(false) | QueryChange::Publishing => {
             (Some(QueryState::Running), None, None, None)
         }
+        QueryChange::Parked => (Some(QueryState::Parked), None, None, None),
         QueryChange::GoesOn => (None, None, None, None),
         QueryChange::Save(save) => (None, None, None, Some(&save.totals)),
         QueryChange::End { totals, error } => {

@@ -18,6 +18,7 @@ mod file_lists;
 mod file_locations;
 mod ordering;
 mod origin;
+mod parking;
 mod profile_cache;
 mod published;
 mod running;
@@ -38,7 +39,7 @@ use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
     Bookmark, Bytes, Costs, Error, QueryId, Report, Result, Save, Settings, Term, Totals,
-    UserLimits, Wear, WorkerId,
+    UserLimits, Wear, Weights, WorkerId,
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -56,6 +57,7 @@ pub use file_locations::FileDirectory;
 pub use ordering::Ordering;
 use origin::Origin;
 pub use origin::stored_tables_of;
+pub use parking::{Parking, ParkingTerms};
 use profile_cache::ProfileCache;
 use published::Published;
 pub use running::{Receipts, RunningQuery};
@@ -172,8 +174,14 @@ impl Driver {
         if outline.is_some() {
             self.catalog.conceal(query)?;
         }
-        let mut origin =
-            Origin { query: lowered.query, settings, capacity, program, outline: outline.clone() };
+        let mut origin = Origin {
+            query: lowered.query,
+            settings,
+            capacity,
+            program,
+            outline: outline.clone(),
+            parking: owned.parking.lock().terms.clone(),
+        };
         let (saved, saving) = mpsc::channel();
         let mut is_saving = false;
         if owned.recoverable {
@@ -220,6 +228,7 @@ impl Driver {
         let (mut origin, schema) = Origin::decode(origin)?;
         self.file_locations.attach(&mut origin.query)?;
         let outline = origin.outline.clone();
+        owned.parking.lock().terms = origin.parking.clone();
         let (planner, program) = origin.plan(&Ordering::default())?;
         let replayed = Replayed::new(
             owned.term,
@@ -275,7 +284,11 @@ impl Driver {
         self.scheduler.lock().set_user_limits(for_all, by_user);
     }
 
-    /// Those of its queries that have given up their places, because their clients do not read.
+    pub fn set_weights(&self, for_all: Weights, by_user: BTreeMap<String, Weights>) {
+        self.scheduler.lock().set_weights(for_all, by_user);
+    }
+
+    /// Those of its queries that have given up their places: they are parked, or their clients do not read.
     pub fn parked(&self) -> Vec<QueryId> {
         let mut all: Vec<_> = self.terms.all().iter().map(|it| it.term.query).collect();
         all.sort();

@@ -29,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::ages::{Ages, QueryStarts};
 pub use self::rounds::{drain, leave, retire, start};
+use crate::driver::Parking;
 use crate::session::{Amounts, SessionRow, Signal};
 
 /// How long an adopted query waits for its client, or for a reminder from it.
@@ -48,6 +49,7 @@ pub struct News {
     /// The totals of each of its queries, and what that waits for.
     queries: HashMap<QueryId, (Totals, Option<String>)>,
     forecasts: HashMap<QueryId, Forecast>,
+    parkings: HashMap<QueryId, Parking>,
     /// Those of its queries that need no seat.
     parked: Vec<QueryId>,
     /// Those whose clients lose nothing if another adopts them.
@@ -116,6 +118,10 @@ impl Peers {
 
     pub fn forecast_of(&self, query: QueryId) -> Option<Forecast> {
         self.news(|news| news.forecasts.get(&query).cloned()).into_iter().next()
+    }
+
+    pub fn parking_of(&self, query: QueryId) -> Option<Parking> {
+        self.news(|news| news.parkings.get(&query).cloned()).into_iter().next()
     }
 
     /// What the query had cost when any of its owners last spoke, alive or not.

@@ -54,6 +54,7 @@ mod upload;
 mod variables;
 mod view_upgrade;
 mod views;
+mod weights;
 mod writes;
 
 use std::collections::HashMap;
@@ -71,7 +72,9 @@ pub use answer::{Answer, Position, RestoredReaders, SavedAnswer, unread};
 pub use apart::{Relation, ReturnedCheck};
 pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
 use commands::maintenance::{self, INCOMPLETE_TABLES};
-use commands::{attach, backup, cancel, create_view, definitions, export, prepare, vacuum};
+use commands::{
+    attach, backup, cancel, create_view, definitions, export, parking, prepare, vacuum,
+};
 use context::{Client, Context};
 use cursors::Cursor;
 use ddl::Ddl;
@@ -553,7 +556,10 @@ impl Session {
                 return self.restore_backup(statement, restore).await.map(Outcome::Done);
             }
             Command::Cancel(query) => cancel::run(&context, query).await?,
-
+            Command::Park(query) => return parking::park(&context, query).await.map(Outcome::Done),
+            Command::Resume(query) => {
+                return parking::resume(&context, query).await.map(Outcome::Done);
+            }
             Command::Export(export) => {
                 let publication = self.publication();
                 &export::run(&self.context(), statement, *export, proof, publication).await?

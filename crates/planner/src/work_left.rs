@@ -82,6 +82,8 @@ struct Walk<'a> {
     left: WorkLeft,
     causes: Causes<'a>,
     nodes: usize,
+    /// The rows for which the next scan is to fetch columns late, if that is what it does.
+    fetching: Option<f64>,
 }
 
 impl Planner {
@@ -92,7 +94,7 @@ impl Planner {
         }
         let left = WorkLeft { is_credible: !self.is_opening(), ..WorkLeft::default() };
         let (estimates, causes) = (&self.estimates, Causes::default());
-        let mut walk = Walk { planner: self, estimates, left, causes, nodes: 0 };
+        let mut walk = Walk { planner: self, estimates, left, causes, nodes: 0, fetching: None };
         estimates.effort.free_of_charge(|| {
             let roots = self.plans.iter().zip(self.needed_of_roots());
             for (plan, needed) in roots.rev() {
@@ -238,9 +240,16 @@ impl<'a> Walk<'a> {
         needed: &Columns,
     ) -> Stream {
         let believed = self.estimates.rows(plan);
-        let rows = self.course(stage).map_or(believed, |it| it.source);
-        let stream = Stream::of(stage, rows, believed, false);
-        let read = self.rows_to_read(scan).max(rows);
+        let read = match stage {
+            Some(stage) => self.stage(stage).forecast.rows_in_all(),
+            None => self.rows_to_read(scan),
+        };
+        // A fetch of late columns reads only the pages of the rows that it is given.
+        let is_fetch = scan.fields.iter().any(|it| self.estimates.is_row_position(it.1));
+        let most = self.fetching.take().filter(|_| is_fetch && stage.is_none()).unwrap_or(f64::MAX);
+        let read = read.min(most * prices::PAGE_ROWS);
+        let rows = self.course(stage).map_or(believed, |it| it.source).min(read.min(most));
+        let stream = Stream::of(stage, rows, believed.min(most), false);
         let tested = scan.filters.iter().flat_map(|&it| &self.estimates.expr(it).columns);
         let tested = tested.chain(scan.runtime_filters.iter().map(|it| &it.column));
         let tested: Columns = tested.copied().collect();
@@ -289,6 +298,7 @@ impl<'a> Walk<'a> {
             [Side::Probe, Side::Build].map(|side| estimates.needed_of(join, side, needed));
         let (probe_width, build_width) =
             (self.width(&join.probe, &of_probe), self.width(&join.build, &of_build));
+        self.fetching = estimates.fetched_table(join).map(|_| estimates.rows(&join.build));
         let mut stream = self.visit(&join.probe, &of_probe);
         let (built, excess, building) = if join.strategy == Strategy::InPlace {
             let (read, rows) = (estimates.rows_to_scan(&join.build), estimates.rows(&join.build));
@@ -332,7 +342,8 @@ impl<'a> Walk<'a> {
         }
         let rows: f64 = flowing.iter().map(|it| it.rows).sum();
         let matching =
-            prices::probe(probed, built) + prices::pairs(made, !join.residual.is_empty());
+            prices::probe(probed, estimates.width(&join.key_columns(Side::Probe)), built)
+                + prices::pairs(made, !join.residual.is_empty());
         let gathering = prices::gather(rows, self.width(plan, needed));
         let left = self.charge(&stream, building + matching + gathering);
         self.causes.note(plan, left, probed.max(built), made);

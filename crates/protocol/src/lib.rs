@@ -14,6 +14,7 @@ mod limits;
 mod lookup;
 mod message;
 mod narrowing;
+pub mod parking;
 mod precedence;
 pub mod profile;
 mod route;

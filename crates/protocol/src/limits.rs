@@ -1,5 +1,6 @@
 //! What one user may have at a time, so that nobody can take all of anything.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,10 @@ pub struct UserLimits {
     pub statement_time: Duration,
     /// Of one replica of each file, in all stored tables that the user owns.
     pub stored: Bytes,
+    /// The processor time of one query. Only an administrator can let a query pass it.
+    pub cpu_budget: Option<Duration>,
+    /// A query that stays parked for longer is cancelled.
+    pub parked_time: Duration,
 }
 
 impl UserLimits {
@@ -38,6 +43,8 @@ impl UserLimits {
             scratch_percent: self.scratch_percent.min(other.scratch_percent),
             statement_time: self.statement_time.min(other.statement_time),
             stored: self.stored.min(other.stored),
+            cpu_budget: self.cpu_budget.into_iter().chain(other.cpu_budget).min(),
+            parked_time: self.parked_time.min(other.parked_time),
         }
     }
 }
@@ -54,7 +61,24 @@ impl Default for UserLimits {
             scratch_percent: 90,
             statement_time: Duration::from_hours(12),
             stored: Bytes::mib(100 << 10),
+            cpu_budget: None,
+            parked_time: Duration::from_hours(12),
         }
+    }
+}
+
+/// A user's claim on the cluster's cores.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Weights {
+    /// Among the members of their group, or else among the groups and the other users who have none.
+    pub own: u32,
+    /// Its name and its weight.
+    pub group: Option<(Arc<str>, u32)>,
+}
+
+impl Default for Weights {
+    fn default() -> Self {
+        Self { own: 1, group: None }
     }
 }
 

@@ -278,4 +278,5 @@ pub enum DiscardReason {
     StartedOver,
     /// The work was given up to make room on a worker's disk.
     DiskFull,
+    Parked,
 }

@@ -6,14 +6,15 @@
 //! for its turn. The next turn goes to the oldest query of the user who has the fewest admitted. If
 //! another user has far more, that user's newest query goes back to the queue, and keeps its work.
 //!
-//! A query whose client does not read is parked: it gives up its place, so it keeps nobody waiting.
-//! When its client reads on, it gets a new budget and waits for a place, but is never refused.
+//! A query that is parked, or whose client does not read, gives up its place, so it keeps nobody waiting.
+//! When it goes on, it gets a new budget and waits for a place, but is never refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use derive_more::Display;
+use pivotwell_protocol::parking::ParkingCause;
 use pivotwell_protocol::{Error, QueryId, SqlState, UserLimits};
 
 /// A user who has so many more queries running than one who waits gives up a place.
@@ -73,6 +74,8 @@ pub enum Wait {
     Room,
     #[display("a retry: a task has failed")]
     Retry,
+    #[display("RESUME QUERY: {_0}")]
+    Parked(ParkingCause),
 }
 
 /// How much of the limits the other coordinators have.

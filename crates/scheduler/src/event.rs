@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pivotwell_planner::Planner;
+use pivotwell_protocol::parking::{CpuBudget, Directive, ParkingCause};
 use pivotwell_protocol::{
     AttemptId, Checkpoint, Error, ExchangeId, Failure, FileId, Holder, Order, QueryId, Report,
     Result, Rows, Save, Totals, WorkerId,
@@ -26,6 +27,10 @@ pub enum Event {
     TakenOver { user: String, query: Box<Replayed> },
     /// With [`Error::taken_over`], the workers keep its outputs for its next owner.
     Stopped { query: QueryId, error: Error },
+    /// Follows at once, for a query that has any but the default.
+    Budgeted { query: QueryId, budget: CpuBudget },
+    /// It may be repeated.
+    Directed { query: QueryId, directive: Directive },
     /// The answer to the oldest unanswered [`Action::Save`].
     Saved { query: QueryId },
     /// A worker's first report is its `Hello`.
@@ -81,7 +86,13 @@ pub enum Action {
     Start {
         query: QueryId,
     },
-    /// It has lost its place to another user's query, and waits for its turn again.
+    /// It has been parked, here or under an earlier owner. The `notice` is for its client.
+    Park {
+        query: QueryId,
+        cause: ParkingCause,
+        notice: Error,
+    },
+    /// It has been resumed, or has lost its place to another user's query, and waits for its turn again.
     Requeue {
         query: QueryId,
     },

@@ -8,6 +8,7 @@ mod bounding;
 mod late_holders;
 mod need;
 mod outgrown;
+mod parking;
 mod placement;
 mod planning;
 mod precautions;
@@ -33,6 +34,8 @@ use pivotwell_protocol::{
 use self::bounding::Underway;
 use self::need::Outlook;
 pub use self::need::PriceLevel;
+use self::parking::Parking;
+pub use self::parking::ParkingRecord;
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
 use self::planning::Instruction;
 pub use self::planning::{Outcome, Planned, Planning};
@@ -81,6 +84,7 @@ pub struct QueryExecution {
     is_suspended: bool,
     /// It waits for its turn for that room, and starts none either.
     is_held_back: bool,
+    parking: Parking,
     precautions: Precautions,
     poison: Poison,
     files: MissingFiles,
@@ -162,7 +166,8 @@ impl QueryExecution {
                     .by_load()
                     .any(|(other, _)| other != worker && self.exclusions.favours(other, now))
         };
-        let is_forgotten = self.releases.unread_for(now) >= Some(LONGEST_UNREAD_PIN);
+        let is_forgotten =
+            self.is_parked() || self.releases.unread_for(now) >= Some(LONGEST_UNREAD_PIN);
         let at_stake = if is_forgotten { Reliance::Precious } else { Reliance::Irreplaceable };
         if self.journal.is_recoverable() && self.releases.has_page_on(worker) {
             return at_stake;
@@ -202,6 +207,7 @@ impl QueryExecution {
             stalls: Stalls::default(),
             is_suspended: false,
             is_held_back: false,
+            parking: Parking::default(),
             precautions: Precautions::default(),
             poison: Poison::default(),
             files: MissingFiles::default(),
@@ -274,17 +280,17 @@ impl QueryExecution {
     }
 
     /// Notes what the query does until the next step. Returns for how long it has waited for nothing
-    /// but its client, if it does.
+    /// but its client, if it does. A parked query may wait for ever.
     pub fn note_activity(&mut self, now: Duration, slots: u32) -> Option<Duration> {
         let wait = self.is_at_rest().then(|| self.wait(now)).flatten();
         let activity = match wait {
             Some(Wait::Slots) => Activity::Queued,
-            Some(Wait::Client) => Activity::WaitingForClient,
+            Some(Wait::Client | Wait::Parked(_)) => Activity::WaitingForClient,
             _ => Activity::Working,
         };
         self.trace.expenses.pass_time(now, slots, activity);
         self.releases.set_unread(wait == Some(Wait::Client), now);
-        self.releases.unread_for(now)
+        self.releases.unread_for(now).or(self.is_parked().then_some(Duration::MAX))
     }
 
     /// Journals what has happened, and acts on it.
@@ -308,6 +314,7 @@ impl QueryExecution {
             Entry::Counted { stage, slice, ref counts } => {
                 self.consult(cx, |planner| planner.progress(stage, slice, counts));
             }
+            Entry::Parking(record) => self.parking.record = record,
             Entry::Bypassed => self.bypass_relays(cx),
             Entry::Divided { stage, slice, ways } => {
                 self.consult(cx, |planner| planner.divide(stage, slice, ways));

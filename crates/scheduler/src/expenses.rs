@@ -131,6 +131,12 @@ impl Expenses {
         Costs { idle: self.costs.idle + self.slot_time.saturating_sub(self.busy), ..self.costs }
     }
 
+    /// The share of its slot time in which it has computed.
+    pub fn computing_share(&self) -> f64 {
+        let cpu = self.costs.cpu.saturating_sub(self.inherited_cpu);
+        if self.busy > cpu { cpu.div_duration_f64(self.busy) } else { 1.0 }
+    }
+
     /// Goes on from what the query's earlier owners had recorded.
     pub fn inherit(&mut self, costs: Costs) {
         (self.costs, self.inherited_cpu) = (costs, costs.cpu);
@@ -319,7 +325,7 @@ impl Expenses {
             {
                 *last = LastAttempt { worker, started_at, spent, ..*last };
             }
-        } else if !matches!(reason, Pivot | QueryEnded | Displaced) {
+        } else if !matches!(reason, Pivot | QueryEnded | Displaced | DiscardReason::Parked) {
             self.retried.insert((attempt.stage, attempt.slice), reason);
             if self.retried.len() > MAX_AWAITED {
                 self.retried.pop_first();

@@ -22,6 +22,8 @@ use pivotwell_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::execution::ParkingRecord;
+
 /// A takeover computes again what was committed in at most this long.
 const TIME_BETWEEN_SAVES: Duration = Duration::from_millis(500);
 
@@ -93,6 +95,8 @@ pub enum Entry<'a> {
         slice: usize,
         ways: usize,
     },
+    /// The query was parked or resumed.
+    Parking(ParkingRecord),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -40,6 +40,7 @@ mod workers;
 pub use admission::{Elsewhere, Limits, Wait};
 pub use event::{Action, Event, Location};
 pub use execution::{Planning, Replayed, cannot_resume};
+pub use ledger::is_copier;
 pub use scan_task::ScanTask;
 pub use scheduler::Scheduler;
 pub use trace::Trace;

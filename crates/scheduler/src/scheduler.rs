@@ -14,7 +14,7 @@ use pivotwell_planner::Capacity;
 use pivotwell_protocol::profile::{DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
     Error, Failure, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, Wear,
-    WorkerId,
+    Weights, WorkerId,
 };
 
 use self::forecasts::Forecasts;
@@ -193,6 +193,10 @@ impl Scheduler {
         self.admission.is_queue_full(&self.limits)
     }
 
+    pub fn set_weights(&mut self, for_all: Weights, by_user: BTreeMap<String, Weights>) {
+        self.shares.set_weights(for_all, by_user);
+    }
+
     /// Fails if a new query of `user` would be refused at once.
     pub fn check_room_for(&self, user: &str) -> Result<(), Error> {
         match self.admission.would_refuse(user, &self.limits) {
@@ -205,7 +209,7 @@ impl Scheduler {
         *self.admission.limits_of(user)
     }
 
-    /// Whether it has given up its place, because its client does not read.
+    /// Whether it has given up its place, because it is parked or its client does not read.
     pub fn is_parked(&self, query: QueryId) -> bool {
         self.admission.is_parked(query)
     }
@@ -264,6 +268,14 @@ impl Scheduler {
             }
             Event::Stopped { query, error } => {
                 self.with_query(query, actions, |execution, _| execution.fail(error));
+            }
+            Event::Budgeted { query, budget } => {
+                self.with_query(query, actions, |execution, _| execution.set_budget(budget))
+            }
+            Event::Directed { query, directive } => {
+                self.with_query(query, actions, |execution, cx| {
+                    execution.take_directive(cx, directive)
+                })
             }
             Event::Saved { query } => {
                 self.with_query(query, actions, |execution, _| execution.saved())
@@ -510,11 +522,22 @@ impl Scheduler {
         });
         self.tend_scratch_space(actions);
         self.count_overtaking();
+        self.tend_parking(actions);
         self.displace_extra_tasks(actions);
         self.even_out_admission(actions);
         self.admit_and_place(actions, usize::MAX);
         self.due_orders.tick(&self.workers, &self.shares, actions);
         self.with_each_query(actions, QueryExecution::race_stragglers);
+    }
+
+    fn tend_parking(&mut self, actions: &mut Vec<Action>) {
+        let concerned = self.running.iter().filter_map(|(&query, it)| {
+            let limits = self.admission.limits_of(it.program().user);
+            it.may_need_parking(limits).then_some((query, *limits))
+        });
+        for (query, limits) in concerned.collect::<Vec<_>>() {
+            self.with_query(query, actions, |execution, cx| execution.tend_parking(cx, &limits));
+        }
     }
 
     fn review_links(&mut self, actions: &mut Vec<Action>) {
@@ -555,7 +578,9 @@ impl Scheduler {
 
     fn admit(&mut self, actions: &mut Vec<Action>) {
         while let Some(query) = self.admission.admit(&self.limits) {
-            actions.push(Action::Start { query });
+            // One that was parked under an earlier owner gives its place up at once.
+            let is_parked = self.running.get(&query).is_some_and(QueryExecution::is_parked);
+            actions.extend((!is_parked).then_some(Action::Start { query }));
             self.with_query(query, actions, |execution, _| execution.admit());
         }
     }

@@ -1,7 +1,7 @@
 //! The order in which queries get slots.
 //!
-//! Suppose that the slots were divided evenly among the users, and each user's part evenly among
-//! their queries. Queries are served, one after another, in the order in which they would finish
+//! Suppose that the slots were divided among the users by their [weights](weights), and each user's part
+//! evenly among their queries. Queries are served, one after another, in the order in which they would finish
 //! under that division. So a short query goes ahead of a long one, and yet no query ends much later
 //! than with its fair share, however many others there are.
 //!
@@ -21,11 +21,15 @@
 //! A report that is due would still hold up each query of a tenth of a second for its whole last
 //! second. So a short query has a *head start*, unless its user already has many others.
 
+mod weights;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_protocol::QueryId;
+use pivotwell_protocol::{QueryId, Weights};
+
+use self::weights::{Division, Seat};
 
 /// A query that has just become overdue ranks no sooner than a new one that is this many times shorter.
 const MOST_OVERTAKING: f64 = 4.0;
@@ -74,8 +78,7 @@ pub struct Shares {
     /// One who has no query, open or owed anything, gives their place to the next new user.
     users: Vec<User>,
     accounts: BTreeMap<QueryId, Account>,
-    /// How many users have a part.
-    sharing: u32,
+    division: Division,
     totals: Totals,
 }
 
@@ -90,6 +93,7 @@ struct Totals {
 #[derive(Debug, Default)]
 struct User {
     name: Arc<str>,
+    seat: Seat,
     clock: Duration,
     /// The queries that would not have finished yet, by the time on the clock when they would.
     unfinished: BTreeSet<(Duration, QueryId)>,
@@ -136,11 +140,22 @@ impl CostCalibration {
 }
 
 impl Shares {
+    pub fn set_weights(&mut self, for_all: Weights, by_user: BTreeMap<String, Weights>) {
+        self.division = Division::new(&for_all, by_user);
+        for user in &mut self.users {
+            user.seat = self.division.seat_of(&user.name);
+            user.note_sharing(&mut self.division);
+        }
+    }
+
     pub fn open(&mut self, query: QueryId, name: Arc<str>) {
         let known = self.users.iter().position(|user| user.name == name);
         let vacant = || self.users.iter().position(|user| user.open + user.sharers() == 0);
         let user = known.or_else(vacant).unwrap_or(self.users.len());
         self.users.resize_with(self.users.len().max(user + 1), User::default);
+        if known.is_none() {
+            self.users[user].seat = self.division.seat_of(&name);
+        }
         self.users[user].name = name;
         self.users[user].open += 1;
         self.accounts.insert(query, Account { user, opened_at: self.totals, ..Account::default() });
@@ -160,9 +175,10 @@ impl Shares {
         self.accounts.get(&query).is_some_and(|it| !it.need.wanted.is_zero())
     }
 
-    /// The query's part of the division, where a user's only query has 1.
+    /// The query's part of the division, where the only query of a user of weight 1 has 1.
     pub fn part_of(&self, query: QueryId) -> f64 {
-        self.user(query).map_or(1.0, |user| 1.0 / f64::from(self.users[user].sharers().max(1)))
+        let Some(user) = self.user(query).map(|user| &self.users[user]) else { return 1.0 };
+        self.division.weight(user.seat) / f64::from(user.sharers().max(1))
     }
 
     /// `used` is all the slot time that it has had.
@@ -181,7 +197,6 @@ impl Shares {
         };
         let (before, need, waits) = (account.need.whole(), new.whole(), new.waits);
         let user = &mut self.users[account.user];
-        self.sharing -= u32::from(user.sharers() > 0);
         if account.finish.is_some_and(|at| !user.unfinished.remove(&(at, query))) {
             user.overdue -= 1;
         }
@@ -195,7 +210,7 @@ impl Shares {
         account.need = new;
         account.due_at = (need <= had && waits).then(|| account.due_at.unwrap_or(self.totals));
         account.finish = (need > had || waits).then_some(finish);
-        self.sharing += u32::from(user.sharers() > 0);
+        user.note_sharing(&mut self.division);
         if !waits {
             // It may have been given more than it turns out to need.
             account.forgone += had.saturating_sub(need);
@@ -211,12 +226,15 @@ impl Shares {
 
     fn share_out(&mut self, mut used: Duration) {
         // Redistribute each user's unused share among the other users.
-        while !used.is_zero() && self.sharing > 0 {
-            let part = std::mem::take(&mut used) / self.sharing;
-            for user in self.users.iter_mut().filter(|user| user.sharers() > 0) {
+        while !used.is_zero() && self.division.sharing() > 0 {
+            let part = std::mem::take(&mut used) / self.division.sharing();
+            let mut satisfied = Vec::new();
+            for (at, user) in self.users.iter_mut().enumerate().filter(|it| it.1.sharers() > 0) {
+                let part = self.division.scale(part, user.seat);
                 used += user.spend(part, self.totals, &mut self.accounts);
-                self.sharing -= u32::from(user.sharers() == 0);
+                satisfied.extend((user.sharers() == 0).then_some(at));
             }
+            satisfied.into_iter().for_each(|at| self.users[at].note_sharing(&mut self.division));
         }
     }
 
@@ -257,7 +275,8 @@ impl Shares {
             HEAD_START.powf(1.0 - account.need.shortness(slots).max(behind) * user.modesty());
         let begun = ((1.0 - rest) / WELL_BEGUN).min(1.0) * (1.0 - account.need.shortness(slots));
         let progress = rest.sqrt().min(MOMENTUM.powf(-begun));
-        let seconds = owed.max(least) * progress * setback / f64::from(slots.max(1));
+        let seconds = owed.max(least) * progress * setback
+            / (self.division.weight(user.seat) * f64::from(slots.max(1)));
         (Duration::from_nanos((seconds * 1e9) as u64), query)
     }
 }
@@ -288,6 +307,11 @@ impl User {
     /// The part of a head start that the user's queries may have.
     fn modesty(&self) -> f64 {
         (1.0 - f64::from(self.sharers().saturating_sub(1)) / MANY_QUERIES).max(0.0)
+    }
+
+    fn note_sharing(&mut self, division: &mut Division) {
+        let is_sharing = self.sharers() > 0;
+        division.set_sharing(&mut self.seat, is_sharing);
     }
 
     fn sharers(&self) -> u32 {
@@ -374,7 +398,7 @@ mod tests {
             shares.close(id, STEP * used as u32);
         }
         shares.divide(Duration::from_micros(1));
-        assert_eq!(shares.sharing, 0, "{shares:?}");
+        assert_eq!(shares.division.sharing(), 0, "{shares:?}");
     }
 
     #[test]
@@ -454,6 +478,54 @@ mod tests {
             let ended = serve(&Vec::from_iter([("ann", 0, long)].into_iter().chain(crowd)))[0];
             assert!(ended < 3 * fair, "it ended at {ended}, and its fair share at {fair}");
         }
+    }
+
+    /// The share of one slot that each user gets, who always has so many queries of this length open. Users
+    /// belong to the group of their first letter, and `b` has four times the weight of `a`.
+    fn shares_of<const N: usize>(users: [(&str, u64, u64); N]) -> [f64; N] {
+        const STEPS: u32 = 200_000;
+        let group = |user: &str| Some((user[..1].into(), if user < "b" { 1 } else { 4 }));
+        let weights = users.map(|it| (it.0.into(), Weights { own: 1, group: group(it.0) }));
+        let (mut shares, mut open, mut ids) = (Shares::default(), BTreeMap::new(), 0..);
+        shares.set_weights(Weights::default(), weights.into());
+        let mut got = [0.0; N];
+        for _ in 0..STEPS {
+            for (at, &(user, queries, length)) in users.iter().enumerate() {
+                if (open.values().filter(|it: &&(usize, u64)| it.0 == at).count() as u64) < queries
+                {
+                    let id = QueryId(ids.next().unwrap());
+                    shares.open(id, user.into());
+                    shares.revise(id, waiting(0, length));
+                    open.insert(id, (at, 0));
+                }
+            }
+            let (&next, (at, used)) =
+                open.iter_mut().min_by_key(|it| shares.rank(*it.0, 1)).unwrap();
+            (*used, got[*at]) = (*used + 1, got[*at] + 1.0 / f64::from(STEPS));
+            shares.divide(STEP);
+            shares.revise(next, waiting(*used, users[*at].2 - *used));
+            if *used == users[*at].2 {
+                shares.close(next, STEP * *used as u32);
+                open.remove(&next);
+            }
+        }
+        got
+    }
+
+    #[test]
+    fn busy_groups_get_their_weights_whatever_their_members_ask() {
+        let loads = [(1, 50), (1, 2000), (4, 300), (12, 1000)];
+        let pairs = loads.iter().flat_map(|a| loads.iter().map(move |b| (a, b)));
+        let got = pairs.map(|(a, b)| (a, b, shares_of([("a", a.0, a.1), ("b", b.0, b.1)])[0]));
+        let unfair = Vec::from_iter(got.filter(|it| (it.2 / 0.2 - 1.0).abs() > 0.1));
+        assert!(unfair.is_empty(), "{unfair:?}");
+    }
+
+    #[test]
+    fn the_members_of_a_group_divide_its_share() {
+        let got = shares_of([("a", 1, 500), ("b1", 1, 500), ("b2", 3, 500), ("b3", 1, 100)]);
+        let due = [0.2, 0.8 / 3.0, 0.8 / 3.0, 0.8 / 3.0];
+        assert!(got.iter().zip(due).all(|(got, due)| (got / due - 1.0).abs() < 0.1), "{got:?}");
     }
 
     #[test]

@@ -42,6 +42,15 @@ pub fn simulate_failovers(seed: u64) -> Result<Coverage, String> {
     played.map_err(|broken| format!("with failovers, seed {seed}: {broken}"))
 }
 
+/// Queries are parked and resumed. In half of the seeds, coordinators fail too.
+pub fn simulate_parking(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let (parkings, troubles) = (1 + seed as u32 % 3, seed as u32 % 2 * 2);
+    let scenario = world::Scenario { parkings, troubles, ..world::Scenario::random(&mut random) };
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with parking, seed {seed}: {broken}"))
+}
+
 /// The same, while the first query crashes what runs it.
 pub fn simulate_poison(seed: u64) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
@@ -234,7 +243,7 @@ pub fn simulate_relays(seed: u64) -> Result<Coverage, String> {
 }
 
 /// All the ways to play a seed.
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 14] = [
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 15] = [
     simulate,
     simulate_takeovers,
     simulate_failovers,
@@ -249,6 +258,7 @@ pub const KINDS: [fn(u64) -> Result<Coverage, String>; 14] = [
     simulate_in_place,
     simulate_lookups_in_rounds,
     simulate_relays,
+    simulate_parking,
 ];
 
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {

@@ -2,6 +2,7 @@ mod fan_out;
 mod in_place;
 mod late_columns;
 mod own_keys;
+mod parking;
 mod relays;
 mod stories;
 mod uncut_scans;
@@ -446,6 +447,7 @@ fn pivots_at_the_threshold(
         strike: Strike::random,
         longest_task: spread,
         stalls: None,
+        parkings: 0,
         deadline: HANG,
     };
     World::new(scenario, random).play().unwrap().into_iter().next().unwrap_or_default()

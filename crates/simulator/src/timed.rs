@@ -244,6 +244,7 @@ impl Cluster {
             Action::Start { .. }
             | Action::Free(_)
             | Action::Requeue { .. }
+            | Action::Park { .. }
             | Action::Discard { .. }
             | Action::Retract { .. }
             | Action::Locate { .. } => {}

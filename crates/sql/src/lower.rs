@@ -65,6 +65,8 @@ pub struct Lowered {
     pub counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
     /// Set if it reads a view that hides rows from its user: all that they may see of its plan.
     pub outline: Option<String>,
+    /// On which it was planned.
+    pub rights: Vec<pivotwell_catalog::UsedRight>,
 }
 
 impl Lowered {
@@ -215,7 +217,14 @@ impl Lowering {
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
         let (shared, audits) = (self.sharing.into_relations(), self.audits);
         let query = Query { root, output, columns, exprs, tables, shared, audits, filing: None };
-        Ok(Lowered { query, program, schema, counted: self.counted, outline: self.outline })
+        Ok(Lowered {
+            query,
+            program,
+            schema,
+            counted: self.counted,
+            outline: self.outline,
+            rights: Vec::new(),
+        })
     }
 
     #[recursive::recursive]

@@ -79,7 +79,11 @@ impl Catalog {
         let until = (Utc::now().timestamp_micros() - age).max(first_surplus.unwrap_or(0));
         let old = "SELECT query_id FROM queries
              WHERE submitted_at <= $1 AND finished_at IS NOT NULL ORDER BY submitted_at LIMIT $2";
-        self.remove(old, &values![until, QUERIES_AT_ONCE], &["pictures", "adaptations", "queries"])
+        self.remove(
+            old,
+            &values![until, QUERIES_AT_ONCE],
+            &["pictures", "adaptations", "query_warnings", "queries"],
+        )
     }
 
     /// Removes from `tables` the queries that `choice` names, until it names none.

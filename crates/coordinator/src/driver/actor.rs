@@ -170,11 +170,14 @@ impl Actor {
         }
         // An earlier owner may have left it queued.
         let (queued, (collected, saving)) = (owned.term.epoch > 0, Default::default());
+        let budget = Some(owned.parking.lock().terms.budget).filter(|it| *it != Default::default());
         self.clients.insert(query, Client { owned, deliveries, collected, queued, saving });
-        self.step(event);
+        self.step_all(
+            [event].into_iter().chain(budget.map(|budget| Event::Budgeted { query, budget })),
+        );
         let scheduler = self.driver.scheduler.lock();
         self.publish(&scheduler, [query]);
-        let is_queued = scheduler.is_queued(query);
+        let is_queued = scheduler.is_queued(query) && !scheduler.is_parked(query);
         drop(scheduler);
         if is_queued {
             self.set_queued(query, true);
@@ -263,6 +266,13 @@ impl Actor {
                 self.links.remove(&worker).inspect(|(_, hang_up)| hang_up.abort());
             }
             Action::Start { query } => self.set_queued(query, false),
+            Action::Park { query, cause, notice } => {
+                tracing::info!(%query, %cause, "parked");
+                if let Some(Client { owned, queued, .. }) = self.clients.get_mut(&query) {
+                    (owned.parking.lock().parked, *queued) = (Some((cause, notice)), false);
+                    self.driver.catalog.record(owned.term, QueryChange::Parked, drop);
+                }
+            }
             Action::Requeue { query } => self.set_queued(query, true),
             Action::Save { query, save } => self.save(query, save),
             Action::Collect { query, attempt, exchange, holder, rows, inline } => {
@@ -364,7 +374,7 @@ impl Actor {
         else {
             return;
         };
-        client.queued = queued;
+        (client.queued, client.owned.parking.lock().parked) = (queued, None);
         self.driver.catalog.record(client.owned.term, QueryChange::Queued(queued), drop);
     }
 }

@@ -20,6 +20,7 @@ use pivotwell_transport::control;
 use serde::{Deserialize, Serialize};
 
 use super::ordering::Ordering;
+use super::parking::ParkingTerms;
 
 /// A list of external files with more is saved apart, once for all the queries that find the same.
 const MOST_INLINE_ROW_GROUPS: u64 = 512;
@@ -31,6 +32,7 @@ pub struct Origin {
     pub capacity: Capacity,
     pub program: bytes::Bytes,
     pub outline: Option<String>,
+    pub parking: ParkingTerms,
 }
 
 impl Origin {

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use super::deferred::DeferredJournal;
+use super::parking::Parking;
 use super::published::PublishedQuery;
 use crate::spool::Account;
 
@@ -40,6 +41,7 @@ pub struct Owned {
     /// Its client would lose its answer or its transaction if it were sent to another coordinator.
     pub is_tied: AtomicBool,
     pub journal: DeferredJournal,
+    pub parking: Mutex<Parking>,
     pub stopped: StopReason,
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
     pub cancelled: CancellationToken,
@@ -123,6 +125,7 @@ impl Terms {
             recoverable,
             is_tied: AtomicBool::new(term == Term::first(term.query)),
             journal: DeferredJournal::default(),
+            parking: Mutex::default(),
             stopped,
             cancelled,
         });

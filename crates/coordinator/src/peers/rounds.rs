@@ -168,6 +168,7 @@ impl Rounds {
                 news.movable.extend((!owned.is_tied.load(Relaxed)).then_some(query));
                 let wait = || driver.wait(query).map(|wait| wait.to_string());
                 news.queries.extend(driver.totals(query).map(|totals| (query, (totals, wait()))));
+                news.parkings.extend(driver.parking(query).map(|it| (query, it)));
                 news.forecasts.extend(driver.forecast(query).map(|it| (query, it)));
             }
         }
@@ -229,6 +230,9 @@ impl Rounds {
                     self.catalog.reopen_or(owned.term, move |why| driver.stop(&own, why));
                 }
                 Some(query) if query.cancel_requested => self.engine.driver.cancel(owned),
+                Some(Unfinished { directive: Some(it), .. }) => {
+                    self.engine.driver.direct(owned, *it)
+                }
                 Some(_) => {}
             }
         }

@@ -69,6 +69,7 @@ mod tests {
             queued: true,
             recoverable: false,
             cancel_requested: false,
+            directive: None,
         });
         let roll = Roll { coordinators, queries: queries.collect() };
         [0, 1, 2].map(|own| share(&roll, own, limit).0)

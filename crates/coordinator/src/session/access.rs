@@ -50,6 +50,8 @@ impl Command {
             | DiscardAll
             | DiscardTemporary
             | Cancel(_)
+            | Park(_)
+            | Resume(_)
             | Nothing(_) => Audience::Everyone,
             Write { .. }
             | CreateView(_)

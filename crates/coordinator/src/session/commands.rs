@@ -10,6 +10,7 @@ pub mod export;
 pub mod load;
 pub mod maintenance;
 mod materialized;
+pub mod parking;
 pub mod prepare;
 pub mod restore_backup;
 pub mod vacuum;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pivotwell_catalog::Actor;
 use pivotwell_dialect::StartTimes;
+use pivotwell_protocol::parking::Overrun;
 use pivotwell_protocol::{Identity, Result, Totals};
 use pivotwell_sql::tables::Tables;
 use pivotwell_sql::tables::remote::Listings;
@@ -127,6 +128,9 @@ impl Context<'_> {
             Record::begin(self.engine, application, self.identity, text, recoverable).await?;
         if recoverable && self.client.is_movable {
             record.owned.journal.begin();
+        }
+        if !self.identity.admin {
+            record.owned.parking.lock().terms.budget.overrun = Overrun::Fails;
         }
         self.latest_query.set(record.id);
         self.activity.note_query(record.id);

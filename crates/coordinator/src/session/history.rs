@@ -49,7 +49,8 @@ impl Record {
         let [application, user, sql] = [application, &name, sql].map(shortened);
         let writing = engine.threads.finish(async move {
             let author = Owner { name: user.clone(), account };
-            let term = owner.catalog().begin_query(&application, author, &sql)?;
+            let group = owner.quotas.group_of(&user);
+            let term = owner.catalog().begin_query_for(group, &application, author, &sql)?;
             tracing::info!(query = %term.query, user, application, "query began");
             let mut record = Self::of(&owner, term, user, recoverable);
             record.began = began;

@@ -27,11 +27,13 @@ pub struct LatestQuery(Arc<Mutex<Option<Told>>>);
 struct Told {
     query: QueryId,
     growth: Option<f64>,
+    parking: Option<Error>,
 }
 
 pub struct Notices {
     engine: Arc<Engine>,
     latest: LatestQuery,
+    /// Warnings are sent all the same.
     are_wanted: bool,
     look_at: Instant,
 }
@@ -42,7 +44,7 @@ impl LatestQuery {
     }
 
     pub fn set(&self, query: QueryId) {
-        *self.0.lock() = Some(Told { query, growth: None });
+        *self.0.lock() = Some(Told { query, growth: None, parking: None });
     }
 }
 
@@ -63,7 +65,7 @@ impl Notices {
         loop {
             tokio::time::sleep_until(self.look_at).await;
             self.look_at = Instant::now() + TIME_BETWEEN_LOOKS;
-            if let Some(notice) = self.due().filter(|_| self.are_wanted) {
+            if let Some(notice) = self.due() {
                 return notice;
             }
         }
@@ -72,8 +74,14 @@ impl Notices {
     fn due(&self) -> Option<Error> {
         let mut latest = self.latest.0.lock();
         let (told, driver) = (latest.as_mut()?, &self.engine.driver);
-        let hides_rows = driver.terms.get(told.query)?.hides_rows.load(Relaxed);
-        told.of_forecast(driver.forecast(told.query).filter(|_| !hides_rows)?)
+        let owned = driver.terms.get(told.query)?;
+        let parking = owned.parking.lock().parked.clone().map(|(_, notice)| notice);
+        let before = std::mem::replace(&mut told.parking, parking);
+        match &told.parking {
+            Some(_) => told.parking.clone().filter(|_| told.parking != before),
+            None if owned.hides_rows.load(Relaxed) || !self.are_wanted => None,
+            None => told.of_forecast(driver.forecast(told.query)?),
+        }
     }
 }
 
@@ -97,7 +105,7 @@ mod tests {
 
     /// Which of these forecasts, each a growth and the seconds left, are told.
     fn told<const N: usize>(forecasts: [(f64, f64); N]) -> [bool; N] {
-        let mut told = Told { query: QueryId(1), growth: None };
+        let mut told = Told { query: QueryId(1), growth: None, parking: None };
         forecasts.map(|(growth, left)| {
             let forecast = Forecast { growth, seconds_left: Some(left), ..Forecast::default() };
             told.of_forecast(forecast).is_some()

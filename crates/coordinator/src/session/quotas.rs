@@ -5,17 +5,18 @@
 //! A request that would pass one fails, so only the user who has too much is ever refused. What a
 //! user holds at other coordinators counts as of their last news.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use pivotwell_catalog::{Directory, RoleId};
-use pivotwell_protocol::{Bytes, Error, Result, SqlState, UserLimits};
+use pivotwell_protocol::{Bytes, Error, Result, SqlState, UserLimits, Weights};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::variables::duration;
+use super::variables::{CPU_BUDGET, duration};
+use super::weights::{self, WEIGHT};
 use crate::driver::Driver;
 use crate::memory::Meter;
 
@@ -33,7 +34,7 @@ const TIME_TO_FIND_ROOM: Duration = Duration::from_secs(30);
 type Setter = fn(&mut UserLimits, &str) -> Option<()>;
 
 /// Each with what it takes.
-const LIMITS: [(&str, &str, Setter); 9] = [
+const LIMITS: [(&str, &str, Setter); 11] = [
     ("pivotwell.max_connections", COUNT, |all, text| count(text).map(|to| all.connections = to)),
     ("pivotwell.max_running", COUNT, |all, text| count(text).map(|to| all.running = to as usize)),
     ("pivotwell.max_cursors", COUNT, |all, text| count(text).map(|to| all.cursors = to)),
@@ -48,6 +49,12 @@ const LIMITS: [(&str, &str, Setter); 9] = [
     }),
     ("pivotwell.max_statement_time", "a length of time, such as '30min'", |all, text| {
         duration(text).filter(|to| !to.is_zero()).map(|to| all.statement_time = to)
+    }),
+    ("pivotwell.max_parked_time", "a length of time, such as '30min'", |all, text| {
+        duration(text).filter(|to| !to.is_zero()).map(|to| all.parked_time = to)
+    }),
+    (CPU_BUDGET, "a length of time, such as '10min', or 0 for none", |all, text| {
+        duration(text).map(|to| all.cpu_budget = (!to.is_zero()).then_some(to))
     }),
 ];
 const COUNT: &str = "a whole number of at least 1";
@@ -66,6 +73,7 @@ struct Settings {
     version: u64,
     for_all: Profile,
     by_user: HashMap<String, Profile>,
+    weights: BTreeMap<String, Weights>,
 }
 
 #[derive(Clone, Default)]
@@ -158,20 +166,28 @@ impl Quotas {
             };
             match find(name) {
                 Some((_, _, set)) => drop(set(&mut profile.limits, value)),
+                None if name == WEIGHT => {}
                 None => profile.variables.push((name.into(), value.into())),
             }
         }
         inherit_limits(directory, &for_all, &mut by_user);
+        let (usual, weights) = weights::of_users(directory);
         let mut settings = self.settings.write();
         if settings.version < users.version {
             let limits = by_user.iter().map(|(user, it)| (user.clone(), it.limits));
             self.driver.set_user_limits(for_all.limits, limits.collect());
-            *settings = Settings { version: users.version, for_all, by_user };
+            self.driver.set_weights(usual, weights.clone());
+            *settings = Settings { version: users.version, for_all, by_user, weights };
         }
     }
 
     pub fn limits(&self, user: &str) -> UserLimits {
         self.settings.read().of(user).limits
+    }
+
+    /// The one on whose share the user's queries run.
+    pub fn group_of(&self, user: &str) -> Option<String> {
+        Some(self.settings.read().weights.get(user)?.group.as_ref()?.0.to_string())
     }
 
     /// Those that the user's sessions begin with, the weakest first.

@@ -12,6 +12,7 @@ use pivotwell_catalog::{Change, Reading, Refill, WriteSource};
 use pivotwell_dialect::StartTimes;
 use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::Result;
+use pivotwell_protocol::parking::{CpuBudget, Overrun};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::remote::{SentQuery, TableServer};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use super::request::marker_of;
 use super::statement::{Command, Place};
 use super::variables::Shortcut;
 use super::writes::Writing;
+use crate::driver::ParkingTerms;
 
 /// Of a plan's program. The rest of a plan is in proportion, so the cache takes some 100 MiB at most.
 const LARGEST_PROGRAM: usize = 16 << 10;
@@ -71,7 +73,11 @@ impl Planning {
                 None,
             ),
         };
-        let submit = move |lowered: Lowered, schema| {
+        let (owned, inputs) = (record.owned.clone(), self.inputs.clone());
+        let submit = move |mut lowered: Lowered, schema| {
+            if !inputs.statement.is_internal {
+                owned.parking.lock().terms = parking_terms(&inputs, &mut lowered);
+            }
             engine.tables.note_counts(id, &lowered.counted);
             let running = engine.driver.submit(id, user, lowered, settings, &ordering)?;
             if let Some(unknown) = unknown.filter(|_| running.is_lookup()) {
@@ -224,6 +230,14 @@ impl Planning {
 
     fn settings(&self) -> pivotwell_protocol::Settings {
         self.inputs.viewer.variables.settings.clone()
+    }
+}
+
+fn parking_terms(Inputs { viewer, .. }: &Inputs, lowered: &mut Lowered) -> ParkingTerms {
+    let overrun = if lowered.outline.is_some() { Overrun::ParksUnforeseen } else { Overrun::Parks };
+    ParkingTerms {
+        budget: CpuBudget { own: viewer.variables.cpu_budget, overrun },
+        rights: Some(Arc::new((viewer.actor(), std::mem::take(&mut lowered.rights)))),
     }
 }
 

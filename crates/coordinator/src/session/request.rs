@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
-use pivotwell_catalog::{FullNames, Principal, Reads, RelationKind, RoleId, conflict};
+use pivotwell_catalog::{FullNames, Principal, Reads, RelationKind, RoleId, UsedRight, conflict};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
 use pivotwell_dialect::{self as dialect, BaseType, SealedViews, SqlType, UsedRelations, to_error};
 use pivotwell_executor::compile::run_locally;
@@ -61,6 +61,8 @@ pub struct Request {
     pinned_tables: Vec<(String, i64)>,
     /// The full names of the views that any of its queries has read.
     views: BTreeSet<String>,
+    /// Those that the query which was resolved last has needed.
+    rights: Vec<UsedRight>,
     /// Where the rows of the query at hand go.
     stored_in: Destination,
     /// The id of the table that the query at hand changes.
@@ -116,6 +118,7 @@ impl Request {
             pinned_tables,
             views,
             stored_in,
+            rights: Vec::new(),
             target: None,
             inferred,
             purpose,
@@ -232,6 +235,7 @@ impl Request {
     async fn lower_once(&mut self) -> Result<(Lowered, SchemaRef)> {
         let Planned { state, plan, schema, roundings } = self.pin_and_plan().await?;
         let mut lowered = lower(&plan, &state).await?;
+        lowered.rights = std::mem::take(&mut self.rights);
         // An export, and a coordinator that takes the query over, know only this schema.
         lowered.schema = rounding::marked(&lowered.schema, &roundings);
         Ok((lowered, rounding::marked(&schema, &roundings)))
@@ -344,10 +348,11 @@ impl Request {
             }
             user => user,
         };
-        let resolver =
+        let mut resolver =
             Resolver::new(&self.host.tables, &reader, self.viewer.promised_views.as_ref())?;
         resolver.target.set(self.target);
         let (mut views, full_names) = resolver.run(&mut query)?;
+        self.rights = resolver.rights.take();
         if let Some(id) = self.statement.may_read
             && !matches!(views.tables(true)[..], [(_, found)] if found == id)
         {

@@ -13,7 +13,7 @@ use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::Query;
 use pivotwell_catalog::{
     Directory, FullNames, Need, PastName, Principal, Privilege, QualifiedName, RelationEntry,
-    RelationKind, ViewLinks, WrittenName, conflict,
+    RelationKind, UsedRight, ViewLinks, WrittenName, conflict,
 };
 use pivotwell_dialect::{
     Found, Meaning, ReadColumn, Relations, StoredView, UsedRelations, no_past_of,
@@ -35,6 +35,7 @@ pub struct Resolver<'a> {
     /// What views must still be, in a transaction that is repeatable.
     promised: Option<&'a ViewVersions>,
     full_names: RefCell<FullNames>,
+    pub rights: RefCell<Vec<UsedRight>>,
     /// The name in the query itself that is being resolved. Its user may not know those below it.
     outermost: RefCell<String>,
     /// A name in the query itself that means nothing. An attached catalog may have a new table of that name.
@@ -51,13 +52,23 @@ impl<'a> Resolver<'a> {
         reader: &'a Principal,
         promised: Option<&'a ViewVersions>,
     ) -> Result<Self> {
-        let (directory, (full_names, outermost, unknown, target)) =
+        let (directory, (full_names, rights, outermost, unknown, target)) =
             (tables.directory()?, Default::default());
-        Ok(Self { directory, tables, reader, promised, full_names, outermost, unknown, target })
+        Ok(Self {
+            directory,
+            tables,
+            reader,
+            promised,
+            full_names,
+            rights,
+            outermost,
+            unknown,
+            target,
+        })
     }
 
     /// Also returns what the names in the query itself mean.
-    pub fn run(mut self, query: &mut Query) -> Result<(UsedRelations, FullNames)> {
+    pub fn run(&mut self, query: &mut Query) -> Result<(UsedRelations, FullNames)> {
         let target = self.target.get();
         loop {
             let used = UsedRelations::of(query, &self);
@@ -65,9 +76,10 @@ impl<'a> Resolver<'a> {
                 Some(name) if self.tables.discover(self.reader, &name)? => {
                     self.directory = self.tables.directory()?;
                     self.full_names.take();
+                    self.rights.take();
                     self.target.set(target);
                 }
-                _ => return Ok((used?, self.full_names.into_inner())),
+                _ => return Ok((used?, self.full_names.take())),
             }
         }
     }
@@ -95,6 +107,7 @@ impl<'a> Resolver<'a> {
             _ => self.directory.authorize(who, relation, Need::OnSomeColumn(Privilege::Select))?,
         }
         let granted_columns = self.directory.granted_columns(who, relation, Privilege::Select);
+        self.note_right(who, relation, granted_columns.clone());
         let found = Found {
             full_name: self.directory.name_of(relation).to_string(),
             schema,
@@ -113,6 +126,11 @@ impl<'a> Resolver<'a> {
                 Err(Error::new(pivotwell_protocol::SqlState::WRONG_OBJECT_TYPE, message))
             }
         }
+    }
+
+    fn note_right(&self, who: &Principal, relation: &RelationEntry, columns: Option<Vec<String>>) {
+        let through = (!std::ptr::eq(who, self.reader)).then_some(who.role);
+        self.rights.borrow_mut().push(UsedRight { through, relation: relation.id, columns });
     }
 
     fn stored_view(&self, links: &ViewLinks) -> Result<StoredView> {
@@ -185,6 +203,7 @@ impl Relations for Resolver<'_> {
         let past = PastName { table: self.directory.name_of(relation).to_string(), time };
         let mut granted_columns =
             self.directory.granted_columns(self.reader, relation, Privilege::Select);
+        self.note_right(self.reader, relation, granted_columns.clone());
         if let Some(granted) = &mut granted_columns {
             let versions = self.tables.past_table(&past)?;
             let same = same_columns(versions.each_ref().map(|(table, layout)| (table, layout)));

@@ -76,7 +76,7 @@ impl Context<'_> {
         use Command::*;
         Ok(match statement.command {
             Set { .. } | ResetAll | Show(_) | Transaction(_) | Nothing(_) | Maintenance(_) => true,
-            Fetch { .. } | Close(_) | Deallocate(_) | Cancel(_) => true,
+            Fetch { .. } | Close(_) | Deallocate(_) | Cancel(_) | Park(_) => true,
             DiscardAll | DiscardTemporary => !self.variables.is_on(HAS_TEMPORARY),
             Query(_) | Ddl(_) if self.identity.admin => {
                 let (catalog, statement) = (self.engine.catalog().clone(), statement.clone());

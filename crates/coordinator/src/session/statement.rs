@@ -90,6 +90,8 @@ pub(super) enum Command {
     },
     Maintenance(Maintenance),
     Cancel(QueryId),
+    Park(QueryId),
+    Resume(QueryId),
     Analyze,
     Vacuum(Vacuum),
     Ddl(Box<Ddl>),

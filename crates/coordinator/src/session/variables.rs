@@ -32,6 +32,8 @@ pub const JDBC_WRITES: &str = "pivotwell.arrow_jdbc_writes";
 /// Flight SQL to another coordinator, where it shows that the client's temporary tables are lost.
 pub const HAS_TEMPORARY: &str = "pivotwell.has_temporary_tables";
 pub const ROLE: &str = "role";
+/// Both a session's variable and a user's limit. The lower holds.
+pub const CPU_BUDGET: &str = "pivotwell.cpu_budget";
 
 /// What a call of `set_config` asks for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +52,9 @@ pub struct Variables {
     /// of 12 h ends a runaway (journal/user-limits.md). It frees a forgotten query's place sooner,
     /// which was not measured. Turn it on for users or tools whose answers are useless when late.
     pub statement_timeout: Option<Duration>,
+    /// Off by default, since a parked query waits for somebody who may not be looking. It spares the cluster
+    /// all but the first second of a runaway (journal/parking.md). Turn it on for people who type queries.
+    pub cpu_budget: Option<Duration>,
     pub arrow_numeric: ArrowNumeric,
     pub plan_cache: Shortcut,
     pub gather_inserts: Shortcut,
@@ -244,6 +249,12 @@ const VARIABLES: &[Variable] = &[
         "decimal128, decimal256 or exact",
         |all, text| text.parse().ok().map(|to| all.arrow_numeric = to),
         |all| all.arrow_numeric.to_string(),
+    ),
+    typed(
+        CPU_BUDGET,
+        "a length of time, such as '10min', or 0 for none",
+        |all, text| duration(text).map(|to| all.cpu_budget = (!to.is_zero()).then_some(to)),
+        |all| all.cpu_budget.map_or("0".into(), show_duration),
     ),
     typed(
         "statement_timeout",

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use console::{Term, style, truncate_str};
 use datafusion::arrow::array::RecordBatch;
 use indicatif::{HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
-use pivotwell_protocol::{Adaptation, PivotKind, QueryId};
+use pivotwell_protocol::forecast::Forecast;
+use pivotwell_protocol::{Adaptation, Error, PivotKind, QueryId};
 use pivotwell_server::flight::contract::{PROGRESS, Progress};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -23,12 +24,12 @@ const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// Work that is shorter has no bar.
 const LONG: Duration = Duration::from_millis(300);
 const TIME_FOR_LAST_LOOK: Duration = Duration::from_secs(1);
-const BAR: &str = "{spinner:.cyan} {bar:30.cyan/dim} {elapsed:>3}  {msg}";
+const BAR: &str = "{prefix}{spinner:.cyan} {bar:30.cyan/dim} {elapsed:>3}  {msg}";
 /// The bar before its message, and room after it for the terminal's echo of Ctrl-C.
 const BAR_COLUMNS: usize = 42;
 const BAR_STEPS: u64 = 1000;
-/// With more seconds left, a line under the bar says why.
-const WORTH_A_REASON: f64 = 3.0;
+/// With more seconds left, a line above the bar says so, and why.
+const WORTH_A_FORECAST: f64 = 1.0;
 
 /// Says nothing if it is not wanted.
 pub struct Reporter(Option<Watching>);
@@ -79,7 +80,7 @@ async fn watch(
     rows: Arc<AtomicU64>,
     ended: CancellationToken,
 ) {
-    let (began, mut told) = (Instant::now(), (None::<QueryId>, 0));
+    let (began, mut told, mut parked) = (Instant::now(), (None::<QueryId>, 0), None);
     loop {
         let is_last = ended.run_until_cancelled(tokio::time::sleep(TIME_BETWEEN_LOOKS)).await;
         let link = links.borrow().clone();
@@ -91,6 +92,11 @@ async fn watch(
             let seen = if told.0 == progress.query { told.1 } else { 0 };
             progress.pivots.iter().skip(seen).for_each(|pivot| say(&bar, &line(pivot)));
             told = (progress.query, progress.pivots.len());
+            if std::mem::replace(&mut parked, progress.parked.clone()) != parked
+                && let Some(Error { message, detail, hint, .. }) = &parked
+            {
+                [message].into_iter().chain(detail).chain(hint).for_each(|it| say(&bar, it));
+            }
         }
         if is_last.is_none() {
             return;
@@ -101,12 +107,17 @@ async fn watch(
         }
         let room = usize::from(Term::stderr().size().1).saturating_sub(BAR_COLUMNS);
         let message = message(&progress, rows.load(Ordering::Relaxed));
-        let mut lines = truncate_str(&harmless(&message), room, "…").into_owned();
-        let forecast = progress.forecast.filter(|it| it.seconds_left > Some(WORTH_A_REASON));
-        if let Some(reason) = forecast.and_then(|it| it.reason) {
-            lines += &format!("\n  {}", style(harmless(&reason)).dim().for_stderr());
-        }
-        bar.set_message(lines);
+        bar.set_message(truncate_str(&harmless(&message), room, "…").into_owned());
+        let forecast = progress.forecast.as_ref().filter(|_| parked.is_none());
+        bar.set_prefix(
+            forecast
+                .and_then(outlook)
+                .map(|it| {
+                    it + "
+"
+                })
+                .unwrap_or_default(),
+        );
         if began.elapsed() > LONG && bar.is_hidden() {
             bar.set_draw_target(ProgressDrawTarget::stderr());
         }
@@ -132,14 +143,17 @@ fn line(Adaptation { version, kind, reason, .. }: &Adaptation) -> String {
     }
 }
 
+fn outlook(forecast: &Forecast) -> Option<String> {
+    let time = forecast.time_left().filter(|_| forecast.seconds_left > Some(WORTH_A_FORECAST))?;
+    let because = forecast.reason.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
+    Some(harmless(&format!("{:.0}% done, {time}{because}", 100.0 * forecast.progress)).into())
+}
+
 fn message(progress: &Progress, rows: u64) -> String {
-    let Progress { slices_done, slices_known, waiting_for, forecast, .. } = progress;
-    let share = forecast.as_ref().map(|it| format!("{:.0}%", 100.0 * it.progress));
-    let time =
-        forecast.as_ref().filter(|it| it.seconds_left >= Some(1.0)).and_then(|it| it.time_left());
+    let Progress { slices_done, slices_known, waiting_for, .. } = progress;
     let (done, known) = (HumanCount(*slices_done), HumanCount(*slices_known));
     let slices = (*slices_known > 0).then(|| format!("{done} of {known} slices"));
     let rows = (rows > 0).then(|| format!("{} rows", HumanCount(rows)));
     let waiting = waiting_for.as_ref().map(|what| format!("waiting for {what}"));
-    [share, time, slices, rows, waiting].into_iter().flatten().collect::<Vec<_>>().join(", ")
+    [slices, rows, waiting].into_iter().flatten().collect::<Vec<_>>().join(", ")
 }

@@ -3,20 +3,24 @@
 //! The [costs](crate::cost) only compare the ways to do a join. These must add up to a time, so they cover
 //! all steps. journal/forecasts.md says how they were measured.
 
-use pivotwell_protocol::Operator;
+use pivotwell_protocol::{Aggregate, Operator};
 
 /// A hash table of up to so many rows stays in a core's caches.
 const CACHED_ROWS: f64 = 50_000.0;
+
+/// A scan skips no fewer rows than this.
+pub const PAGE_ROWS: f64 = 4096.0;
 
 /// From 0 for a table in the caches, by one for each doubling, to the size at which tasks divide theirs.
 fn misses(rows: f64) -> f64 {
     (rows / CACHED_ROWS).max(1.0).log2().min(5.0)
 }
 
-/// The columns that filters test are decoded for all rows that are `read`. The others are decoded for whole
-/// pages, of which few rows may be `passing`.
+/// The columns that filters test are decoded for all rows that are `read`. Of the others, each page that has
+/// a `passing` row is decompressed, which is half of their price.
 pub fn scan(read: f64, tested_width: f64, passing: f64, other_width: f64) -> f64 {
-    read * (1.0 + 0.3 * tested_width) + (read * passing).sqrt() * 0.3 * other_width
+    let touched = read.min(passing * PAGE_ROWS);
+    read * (2.0 + 0.5 * tested_width) + (touched + passing) * 0.35 * other_width
 }
 
 pub fn write(rows: f64, width: f64) -> f64 {
@@ -24,15 +28,15 @@ pub fn write(rows: f64, width: f64) -> f64 {
 }
 
 pub fn read(rows: f64, width: f64) -> f64 {
-    rows * (2.0 + 0.4 * width)
+    rows * (2.0 + 0.35 * width)
 }
 
 pub fn index(rows: f64, width: f64) -> f64 {
-    rows * (8.0 + 0.2 * width)
+    rows * (12.0 + width)
 }
 
-pub fn probe(rows: f64, built: f64) -> f64 {
-    rows * (3.0 + 1.5 * misses(built))
+pub fn probe(rows: f64, key_width: f64, built: f64) -> f64 {
+    rows * (4.0 + (1.5 + 0.2 * key_width) * misses(built))
 }
 
 pub fn pairs(made: f64, are_tested: bool) -> f64 {
@@ -40,7 +44,7 @@ pub fn pairs(made: f64, are_tested: bool) -> f64 {
 }
 
 pub fn gather(rows: f64, width: f64) -> f64 {
-    rows * 0.15 * width
+    rows * 0.2 * width
 }
 
 pub fn operator(operator: &Operator, taken: f64, width: f64, yielded: f64) -> f64 {
@@ -51,14 +55,22 @@ pub fn operator(operator: &Operator, taken: f64, width: f64, yielded: f64) -> f6
         | Operator::Project(_)
         | Operator::Divert(_)
         | Operator::HotKeyFilter(_)
-        | Operator::Narrow(_) => taken * 3.0,
-        Operator::PartialAggregate(aggregate) | Operator::FinalAggregate(aggregate) => {
-            let grouping = if aggregate.keys.is_empty() { 0.0 } else { 4.0 + 0.1 * width };
-            taken * (grouping + aggregate.calls.len() as f64) + yielded * (15.0 + 0.5 * width)
+        | Operator::Narrow(_) => taken * 5.0,
+        Operator::PartialAggregate(aggregate) => {
+            taken * grouping(aggregate, width) + yielded * 0.2 * width
+        }
+        Operator::FinalAggregate(aggregate) => {
+            taken * grouping(aggregate, width) + yielded * (35.0 + 0.8 * width)
         }
         Operator::Window(window) => taken * (50.0 + width + 15.0 * window.calls.len() as f64),
         Operator::Sort { fetch: None, .. } => taken * (40.0 + width),
-        Operator::Sort { .. } | Operator::TopN(_) => taken * 5.0,
+        Operator::Sort { .. } => taken * 10.0,
+        Operator::TopN(_) => taken * 40.0,
         Operator::Unnest { .. } => yielded * (5.0 + 0.2 * width),
     }
+}
+
+fn grouping(aggregate: &Aggregate, width: f64) -> f64 {
+    let finding = if aggregate.keys.is_empty() { 0.0 } else { 6.0 + 0.1 * width };
+    finding + 1.5 * aggregate.calls.len() as f64
 }

@@ -232,6 +232,7 @@ impl QueryExecution {
         if self.is_queued() && !self.has_admission_budget_left()
             || self.is_ahead_of_client()
             || self.is_suspended()
+            || self.is_parked() && self.is_at_rest() && !self.wants_copies()
             || self.is_at_rest() && self.ledger.wanting().is_empty() && self.outlook.later == 0.0
         {
             return Need { used: self.service, ..Need::default() };

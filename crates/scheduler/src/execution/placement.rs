@@ -77,9 +77,14 @@ impl Placing {
 impl QueryExecution {
     /// Whether the query has a slice to start, and may start it.
     pub fn wants_slots(&self) -> bool {
-        let allowed = !self.is_queued()
-            || self.has_admission_budget_left()
-                && self.ledger.attempts().len() < ATTEMPTS_WHILE_QUEUED;
+        let allowed = match self.is_parked() {
+            true => self.wants_copies(),
+            false => {
+                !self.is_queued()
+                    || self.has_admission_budget_left()
+                        && self.ledger.attempts().len() < ATTEMPTS_WHILE_QUEUED
+            }
+        };
         let held = self.journal.has_unsaved_pivot()
             || self.is_suspended()
             || self.is_held_back()
@@ -96,6 +101,9 @@ impl QueryExecution {
 
     /// What holds an admitted query up.
     pub fn wait(&self, now: Duration) -> Option<Wait> {
+        if let Some(cause) = self.parked_for() {
+            return Some(Wait::Parked(cause));
+        }
         if self.is_ahead_of_client() {
             return Some(Wait::Client);
         }
@@ -145,8 +153,10 @@ impl QueryExecution {
     pub fn place_one(&mut self, cx: &mut Context<'_>) -> Placing {
         let (mut after, mut placing) = (None, Placing::NotReady);
         let mut passed_over = 0;
-        let mut small = self.far_smaller_stage(cx);
-        while let Some(stage) = small.or_else(|| self.next_wanting(after)) {
+        let mut small = self.far_smaller_stage(cx).filter(|_| !self.is_parked());
+        while let Some(stage) = small.or_else(|| self.next_wanting(after))
+            && (is_copier(stage) || !self.is_parked())
+        {
             let is_early = small.take().is_some();
             let before = self.reopenings();
             let ready =

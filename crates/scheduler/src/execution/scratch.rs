@@ -55,6 +55,11 @@ impl QueryExecution {
         any
     }
 
+    /// Others must not fail for the sake of a query that may never go on. Says whether it had any.
+    pub fn drop_if_parked(&mut self, cx: &mut Context<'_>) -> bool {
+        self.is_parked() && self.is_at_rest() && self.drop_outputs(cx, &BTreeSet::new())
+    }
+
     fn drop_outputs(&mut self, cx: &mut Context<'_>, kept: &BTreeSet<ExchangeId>) -> bool {
         let dropped = self.ledger.drop_outputs(kept);
         let any = !dropped.is_empty();

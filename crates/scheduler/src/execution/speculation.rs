@@ -72,6 +72,7 @@ impl QueryExecution {
     /// Starts a speculative attempt for each of the slices that will end last.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
         if self.files.hold_up_the_query()
+            || self.is_parked()
             || self.journal.has_unsaved_pivot()
             || !self.put_off.is_empty()
             || self.poison.has_suspects(&self.ledger)

@@ -3,7 +3,8 @@
 //! Tasks avoid the disks that fill first, and once a disk is half full, consumed exchanges are deleted.
 //! If a worker refuses a query more room all the same, the first of these remedies that applies is taken:
 //!
-//! 1. Give up the relays and spare replicas of the queries there, and wait for the room that is being freed.
+//! 1. Give up the relays and spare replicas of the queries there, and then the outputs of the parked ones.
+//!    Wait for the room that is being freed.
 //! 2. Suspend the newest of its user's large queries there, until the other large ones have ended.
 //! 3. Try the task on a worker that has far more room.
 //! 4. If its outputs were placed while other queries crowded the disks, drop them and place them afresh.
@@ -127,8 +128,8 @@ impl Scheduler {
 
     /// Such a query may never free its room, so it is not waited for.
     fn awaits_client(&self, query: QueryId) -> bool {
-        self.is_parked(query)
-            && self.running.get(&query).is_some_and(|it| it.wait(self.now) == Some(Wait::Client))
+        let wait = || self.running.get(&query)?.wait(self.now);
+        self.is_parked(query) && matches!(wait(), Some(Wait::Client | Wait::Parked(_)))
     }
 
     pub(super) fn awaits_admission(&self, query: QueryId) -> bool {
@@ -183,7 +184,9 @@ impl Scheduler {
         self.drop_consumed_exchanges(&queries, actions);
         for &query in &queries {
             let mut any = false;
-            self.with_query(query, actions, |it, cx| any = it.drop_spare_copies(cx));
+            self.with_query(query, actions, |it, cx| {
+                any = it.drop_spare_copies(cx) || it.drop_if_parked(cx)
+            });
             if any {
                 self.scratch.freeing_until = self.now + TIME_TO_FREE;
             }

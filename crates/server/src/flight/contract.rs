@@ -64,6 +64,8 @@ pub struct Progress {
     /// It grows as stages begin.
     pub slices_known: u64,
     pub forecast: Option<Forecast>,
+    /// Why it is parked, and how it goes on.
+    pub parked: Option<Error>,
     pub pivots: Vec<Adaptation>,
 }
 

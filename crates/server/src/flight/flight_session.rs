@@ -344,15 +344,16 @@ impl FlightSession {
     pub async fn progress(&self) -> Result<Progress> {
         let query = self.latest.lock().1.get();
         let Some(query) = query else { return Ok(Progress::default()) };
+        let parked = self.server.engine.driver.parking(query).and_then(|it| Some(it.parked?.1));
         let Some(pivots) = self.server.engine.pivots(query).await? else {
-            return Ok(Progress { query: Some(query), ..Progress::default() });
+            return Ok(Progress { query: Some(query), parked, ..Progress::default() });
         };
         let slices = self.server.engine.driver.progress(query);
         let (slices_done, slices_known) =
             slices.map_or((0, 0), |it| (it.slices_done, it.slices_known));
         let waiting_for = self.server.engine.driver.wait(query).map(|wait| wait.to_string());
         let (query, forecast) = (Some(query), self.server.engine.driver.forecast(query));
-        Ok(Progress { query, waiting_for, slices_done, slices_known, forecast, pivots })
+        Ok(Progress { query, waiting_for, slices_done, slices_known, forecast, parked, pivots })
     }
 }
 

@@ -3,6 +3,7 @@
 mod coordinator;
 mod network;
 mod node;
+mod parking;
 mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,9 @@ use std::time::Duration;
 use coordinator::{Account, Claimant, Coordinator, Write};
 use network::Network;
 use node::Node;
+use parking::Parkings;
 use pivotwell_planner::{Capacity, Planner};
+use pivotwell_protocol::parking::DirectiveKind;
 use pivotwell_protocol::profile::DiscardReason;
 use pivotwell_protocol::{
     AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, Report, Rows, Term, WorkerId,
@@ -53,6 +56,8 @@ pub struct Scenario {
     pub longest_task: u64,
     /// Beside the faults, and sparing no worker.
     pub stalls: Option<Stalls>,
+    /// The most times that some query is parked.
+    pub parkings: u32,
     /// Every query must have ended by then.
     pub deadline: Duration,
 }
@@ -76,6 +81,7 @@ impl Scenario {
             poison: None,
             longest_task: *[5, 50, 400].choose(random).unwrap_or(&5),
             stalls: None,
+            parkings: 0,
             deadline: HANG,
         }
     }
@@ -119,6 +125,12 @@ enum Happening {
         at: usize,
     },
     StartCoordinator,
+    WhileParked {
+        at: usize,
+    },
+    Resume {
+        query: QueryId,
+    },
     Stall {
         turn: usize,
     },
@@ -181,6 +193,7 @@ pub struct World {
     poison: Option<Poison>,
     longest_task: u64,
     stalls: Option<Stalls>,
+    parkings: Parkings,
     reads: OpenReads,
     deadline: Duration,
     coverage: Coverage,
@@ -214,10 +227,12 @@ impl World {
             faults_left: if workers > 1 { faults } else { 0 },
             longest_task,
             stalls,
+            parkings: Parkings::default(),
             reads: OpenReads::default(),
             deadline,
             coverage: Coverage::default(),
         };
+        world.parkings.left = scenario.parkings;
         (0..=usize::from(world.recoverable)).for_each(|_| world.start_coordinator());
         (0..workers).for_each(|node| world.connect(node));
         if let Some(Stalls { every, .. }) = stalls {
@@ -302,6 +317,7 @@ impl World {
             }
             Happening::Tick { at } => {
                 self.at(self.now + TICK, Happening::Tick { at });
+                self.repeat_directives(at);
                 return self.step(at, Event::Tick);
             }
             Happening::Write { by, term, write } => return self.commit(by, term, write),
@@ -315,6 +331,8 @@ impl World {
                 return backlog.into_iter().flatten().try_for_each(|it| self.happen(it));
             }
             Happening::StartCoordinator => self.start_coordinator(),
+            Happening::WhileParked { at } => self.strike_while_parked(at),
+            Happening::Resume { query } => self.give_directive(query, DirectiveKind::Resume),
             Happening::Stall { turn } => self.stall(turn),
             Happening::Join { node, at } => self.join(node, at),
             Happening::Order { worker, order } => self.obey(worker, order),
@@ -405,6 +423,7 @@ impl World {
                     }
                     let epoch = coordinator.terms.get(&task.query).copied().unwrap_or_default();
                     self.witnesses[task.query.index()].dispatch(task, epoch)?;
+                    self.check_and_perhaps_park(at, task)?;
                     self.perhaps_strike(0.03);
                     self.perhaps_trouble(at, 0.02);
                 }
@@ -412,7 +431,9 @@ impl World {
             }
             Action::Disconnect { worker } => self.hang_up(worker),
             Action::SendScan { .. } => unreachable!("`step_all` names the files"),
-            Action::Start { .. } | Action::Free(_) | Action::Requeue { .. } => {}
+            Action::Start { .. } | Action::Free(_) => {}
+            Action::Park { query, .. } => self.note_parked(at, query),
+            Action::Requeue { query } => self.note_unparked(at, query),
             Action::Plan(planning) => {
                 self.coverage.note("a planner went on apart from its scheduler");
                 let time = self.soon();
@@ -464,6 +485,7 @@ impl World {
                 }
                 coordinator.terms.remove(&query);
                 coordinator.unsaved_pivots.remove(&query);
+                self.note_unparked(at, query);
                 match &outcome {
                     Err(error) if error.is_taken_over() => self.lose_term(at, term),
                     _ => self.write(at, term, Write::End(outcome, totals)),

@@ -64,6 +64,7 @@ pub fn queries(
         .real("progress", |it| Some(forecasts.get(&it.id)?.progress))
         .real("forecast_seconds_left", |it| forecasts.get(&it.id)?.seconds_left)
         .text("forecast_reason", |it| forecasts.get(&it.id)?.reason.clone())
+        .text("group_name", |it| it.group.as_ref())
         .finish()
 }
 

@@ -136,6 +136,7 @@ pub struct SentQuery {
     schema: SentSchema,
     counted: Vec<(String, Rows)>,
     outline: Option<String>,
+    rights: Vec<pivotwell_catalog::UsedRight>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -432,10 +433,10 @@ impl RemoteFiles {
 }
 
 impl From<Lowered> for SentQuery {
-    fn from(Lowered { query, program, schema, counted, outline }: Lowered) -> Self {
+    fn from(Lowered { query, program, schema, counted, outline, rights }: Lowered) -> Self {
         let counted = counted.into_iter().map(|(it, rows)| (it.definition.name.clone(), rows));
         let (program, schema) = (program.encode(), SentSchema(schema));
-        Self { query, program, schema, counted: counted.collect(), outline }
+        Self { query, program, schema, counted: counted.collect(), outline, rights }
     }
 }
 

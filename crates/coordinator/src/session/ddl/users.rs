@@ -10,7 +10,7 @@ use pivotwell_protocol::Result;
 use super::{Context, Notice, Words};
 use crate::logins::Verifier;
 use crate::session::variables::Variables;
-use crate::session::{quotas, search_path};
+use crate::session::{quotas, search_path, weights};
 
 const MAX_NAME_BYTES: usize = 63;
 const FORM: &str = "CREATE USER or ALTER USER name [WITH] [SUPERUSER | NOSUPERUSER] [LOGIN | NOLOGIN] \
@@ -99,6 +99,7 @@ fn user_name(words: &mut Words) -> Result<String> {
 fn check_setting(name: &str, value: Option<&str>) -> Result<()> {
     match value {
         _ if quotas::is_limit(name) => value.map_or(Ok(()), |it| quotas::check_limit(name, it)),
+        _ if name == weights::WEIGHT => value.map_or(Ok(()), |it| weights::parse(it).map(drop)),
         None => Variables::default().show(name).map(drop),
         Some(value) => [false, true].into_iter().try_for_each(|admin| {
             Variables::at_startup(admin, vec![(name.into(), value.into())]).map(drop)

@@ -23,7 +23,9 @@ pub(super) fn parse(piece: &Piece) -> Result<Option<Command>> {
     type Rule = fn(&mut Parser, &Piece) -> Result<Option<Command>>;
     let [Token::Word(verb), ..] = &piece.tokens[..] else { return Ok(None) };
     let rule: Rule = match &*verb.value.to_uppercase() {
-        "CANCEL" => |parser, _| cancel(parser).map(Some),
+        "CANCEL" => |parser, _| query_id(parser).map(|it| Some(Command::Cancel(it))),
+        "PARK" => |parser, _| query_id(parser).map(|it| Some(Command::Park(it))),
+        "RESUME" => |parser, _| query_id(parser).map(|it| Some(Command::Resume(it))),
         "COPY" => copy_out::parse,
         "CREATE" => create_view::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
@@ -151,9 +153,10 @@ fn unlisten(parser: &mut Parser) -> Result<Command> {
     Ok(Command::Nothing("UNLISTEN".into()))
 }
 
-fn cancel(parser: &mut Parser) -> Result<Command> {
-    parser.advance_token();
+/// A verb, `QUERY` and an id.
+fn query_id(parser: &mut Parser) -> Result<QueryId> {
+    let verb = parser.next_token().to_string().to_uppercase();
     let id = parser.expect_keyword_is(K::QUERY).and_then(|()| parser.parse_literal_uint());
-    let hint = "Write CANCEL QUERY 17, with a query_id from system.queries.";
-    Ok(Command::Cancel(QueryId(id.map_err(|error| syntax(error).with_hint(hint))?)))
+    let hint = format!("Write {verb} QUERY 17, with a query_id from system.queries.");
+    id.map(QueryId).map_err(|error| syntax(error).with_hint(hint))
 }

@@ -212,7 +212,7 @@ impl TableServer {
     /// The query, with its files. Its program can be sent on, and not be read.
     pub fn restore(
         &self,
-        SentQuery { mut query, program, schema, counted, outline }: SentQuery,
+        SentQuery { mut query, program, schema, counted, outline, rights }: SentQuery,
     ) -> Result<Lowered> {
         for table in &mut query.tables {
             let Some(number) = list_number(&table.files) else { continue };
@@ -225,7 +225,14 @@ impl TableServer {
             (table.id != NAMELESS).then(|| (table.clone(), rows))
         });
         let program = Program::unread(&program).map_err(to_error)?;
-        Ok(Lowered { query, program, schema: schema.0, counted: counted.collect(), outline })
+        Ok(Lowered {
+            query,
+            program,
+            schema: schema.0,
+            counted: counted.collect(),
+            outline,
+            rights,
+        })
     }
 
     /// Names that are no tables are passed over.
