@@ -78,6 +78,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 |---|---|
 | [Whose task runs next?](fair-shares.md) | That of the query which would finish first under even shares, in turns of a core. |
 | [How does a worker share its cores?](turns-by-time.md) | By rank, and then by time computed. By turns, a join beside costly scans never ended. |
+| [How long will a query take?](forecasts.md) | As long as its rank says: running stages by their own pace, and later ones by prices. |
+| [What becomes of a query that would take too much?](parking.md) | It is parked, and keeps its work. Groups share by weight. |
 | [Who fails when something runs out?](user-limits.md) | The user who has the most. An unread query gives up its place. |
 | [What was left to break, once statements were contained?](breaking-containment.md) | Plans, footers, rows for clients, and a worker full of one user's tasks. |
 | [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |

@@ -32,6 +32,7 @@ RUNAWAY = "SELECT max(p.id * l.id % 977) FROM parcels p JOIN legs l ON p.route =
 #: It takes a second or two in a shuffle's two stages, and has every id of `parcels` once.
 SLOW = """SELECT id FROM (SELECT id, max(md5(md5(md5(route::text)))) AS digest FROM parcels
     GROUP BY id) g WHERE md5(md5(digest)) <> ''"""
+PARKED = "state = 'parked'"
 
 
 @pytest.fixture(scope="module")
@@ -145,7 +146,7 @@ def test_only_an_administrator_passes_the_budget_of_a_group(cluster, root):
     root.execute("CREATE ROLE interns; GRANT interns TO bob")
     with setting(root, "interns", "cpu_budget", "500ms"), log_in(cluster, "bob") as bob:
         with running(cluster, "bob", RUNAWAY, "SET pivotwell.cpu_budget = '1h'") as query:
-            resume = f"RESUME QUERY {query.row(root, "state = 'parked'").query_id}"
+            resume = f"RESUME QUERY {query.row(root, PARKED).query_id}"
             assert refusal(bob, resume) == "42501"
             root.execute(resume)
             query.row(root, "state = 'running' AND cpu_seconds > 3")
@@ -161,7 +162,7 @@ def test_a_write_is_not_parked(cluster, root):
 
 def test_resume_checks_rights_again(cluster, root):
     with running(cluster, "ada", RUNAWAY, "SET pivotwell.cpu_budget = '1ms'") as query:
-        resume = f"RESUME QUERY {query.row(root, "state = 'parked'").query_id}"
+        resume = f"RESUME QUERY {query.row(root, PARKED).query_id}"
         root.execute("REVOKE SELECT ON legs FROM ada")
         try:
             assert refusal(root, resume) == "42501"
@@ -217,7 +218,7 @@ def test_a_parked_query_outlasts_a_worker_and_its_coordinator(tmp_path):
             log_in(cluster, "root", gateway) as root,
             running(cluster, "ada", SLOW, "SET pivotwell.cpu_budget = '50ms'", gateway) as query,
         ):
-            row = query.row(root, "state = 'parked'")
+            row = query.row(root, PARKED)
             wait_until(lambda: is_idle(root), "its tasks to end")
             cluster.workers[0].kill()
             next(it for it in cluster.coordinators if it.name == row.coordinator).kill()

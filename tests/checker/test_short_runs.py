@@ -4,7 +4,7 @@ import pytest
 
 from harness import namespaces, paths
 from harness.cluster import Cluster, wait_until
-from tests.checker import history, hostile, network, report, surprises
+from tests.checker import history, hostile, network, parking, report, surprises
 from tests.checker.faults import KINDS
 from tests.checker.judge import judge
 from tests.checker.run import Plan, run
@@ -47,13 +47,14 @@ def test_writes_are_whole_and_kept_while_nodes_and_disks_fail(tmp_path):
     [
         (surprises, 40),
         (hostile, 30),
+        (parking, 30),
         (keys, 100),
         (changes, 300),
         (past, 300),
         (loads, 500),
         (new_files, 150),
     ],
-    ids=["surprises", "hostile", "keys", "changes", "past", "loads", "new_files"],
+    ids=["surprises", "hostile", "parking", "keys", "changes", "past", "loads", "new_files"],
 )
 def test_a_sample_of_a_scenario_under_kills_and_pauses(tmp_path, module, statements):
     plan = module.Plan(statements, 6, kinds=["kill", "pause"], longest_fault_seconds=2)

@@ -241,13 +241,18 @@ impl Shares {
     pub fn length(&self, query: QueryId, slots: u32) -> Length {
         match self.accounts.get(&query) {
             Some(account) if account.need.whole() <= LOOKUP => Length::Lookup,
-            Some(account)
-                if account.need.shortness(slots) * self.users[account.user].modesty() > 0.0 =>
-            {
+            Some(account) if account.need.shortness(slots) * self.modesty(account) > 0.0 => {
                 Length::Short
             }
             _ => Length::Long,
         }
+    }
+
+    /// The part of a head start that the queries of its user may have. A weight allows so many times more.
+    fn modesty(&self, account: &Account) -> f64 {
+        let user = &self.users[account.user];
+        let many = MANY_QUERIES * self.division.weight(user.seat).max(1.0);
+        (1.0 - f64::from(user.sharers().saturating_sub(1)) / many).max(0.0)
     }
 
     /// In proportion to how long the query would still take with its fair share, if nothing else
@@ -271,8 +276,8 @@ impl Shares {
         // or as it is overtaken. The clock of its share hardly moves among ever new users.
         let behind = beyond.as_secs_f64() / need.max(f64::MIN_POSITIVE);
         let behind = behind.max(lateness).min(1.0).powi(2);
-        let setback =
-            HEAD_START.powf(1.0 - account.need.shortness(slots).max(behind) * user.modesty());
+        let setback = HEAD_START
+            .powf(1.0 - account.need.shortness(slots).max(behind) * self.modesty(account));
         let begun = ((1.0 - rest) / WELL_BEGUN).min(1.0) * (1.0 - account.need.shortness(slots));
         let progress = rest.sqrt().min(MOMENTUM.powf(-begun));
         let seconds = owed.max(least) * progress * setback
@@ -304,11 +309,6 @@ impl Account {
 }
 
 impl User {
-    /// The part of a head start that the user's queries may have.
-    fn modesty(&self) -> f64 {
-        (1.0 - f64::from(self.sharers().saturating_sub(1)) / MANY_QUERIES).max(0.0)
-    }
-
     fn note_sharing(&mut self, division: &mut Division) {
         let is_sharing = self.sharers() > 0;
         division.set_sharing(&mut self.seat, is_sharing);
@@ -512,12 +512,14 @@ mod tests {
         got
     }
 
+    /// Short queries go first, and their head start takes a little from the other group's long ones.
     #[test]
     fn busy_groups_get_their_weights_whatever_their_members_ask() {
         let loads = [(1, 50), (1, 2000), (4, 300), (12, 1000)];
         let pairs = loads.iter().flat_map(|a| loads.iter().map(move |b| (a, b)));
         let got = pairs.map(|(a, b)| (a, b, shares_of([("a", a.0, a.1), ("b", b.0, b.1)])[0]));
-        let unfair = Vec::from_iter(got.filter(|it| (it.2 / 0.2 - 1.0).abs() > 0.1));
+        let bound = |a, b| if a == b { 0.1 } else { 0.2 };
+        let unfair = Vec::from_iter(got.filter(|it| (it.2 / 0.2 - 1.0).abs() > bound(it.0, it.1)));
         assert!(unfair.is_empty(), "{unfair:?}");
     }
 

@@ -22,6 +22,7 @@ const LEFT_OUT: &[&str] = &[
     "audit",
     "pictures",
     "queries",
+    "query_warnings",
     "table_samples",
 ];
 /// Records have these, though not whole.

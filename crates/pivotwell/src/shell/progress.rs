@@ -109,15 +109,7 @@ async fn watch(
         let message = message(&progress, rows.load(Ordering::Relaxed));
         bar.set_message(truncate_str(&harmless(&message), room, "…").into_owned());
         let forecast = progress.forecast.as_ref().filter(|_| parked.is_none());
-        bar.set_prefix(
-            forecast
-                .and_then(outlook)
-                .map(|it| {
-                    it + "
-"
-                })
-                .unwrap_or_default(),
-        );
+        bar.set_prefix(forecast.and_then(outlook).map(|it| it + "\n").unwrap_or_default());
         if began.elapsed() > LONG && bar.is_hidden() {
             bar.set_draw_target(ProgressDrawTarget::stderr());
         }
