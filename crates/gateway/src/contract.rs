@@ -95,6 +95,8 @@ pub enum ToGateway {
     /// The session is over, and the replies so far say why.
     End,
     Status(Status),
+    /// A whole `NoticeResponse` about a running query. It passes the replies that wait.
+    Notice(Bytes),
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -264,6 +264,7 @@ impl Relay {
                 ToGateway::Mark(mark) => self.transcript.note_mark(mark),
                 ToGateway::Wanted(number) => self.transcript.note_wanted(number),
                 ToGateway::Token(token) => self.token = token,
+                ToGateway::Notice(notice) => self.transcript.to_client.push(notice),
                 ToGateway::TryAgain(_) => {
                     self.transcript.setbacks.given_up += 1;
                     return Err(Stop::Move);

@@ -15,6 +15,8 @@ const MADE: f64 = 4.0;
 const WRITTEN: f64 = 16.0;
 /// A source yields so many rows at a time, so that all but the last so many have been joined.
 const BATCH_ROWS: f64 = 8192.0;
+/// If nothing drops rows before the first join, its own count holds, unless it is behind by more than this.
+const ROWS_READ_AHEAD: f64 = 8.0 * BATCH_ROWS;
 
 /// Rows at each point of a pipeline.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -103,6 +105,7 @@ pub struct Forecast {
     rows: Vec<f64>,
     unbegun_rows: f64,
     uncut_rows: f64,
+    pub joins_all_rows: bool,
     committed: Flow,
     underway: BTreeMap<usize, Underway>,
     /// Over the slices underway: what they have counted, and what they are on course for.
@@ -132,7 +135,8 @@ impl Forecast {
         let (now, rows) = (Flow::counted(counts), self.rows[slice].max(1.0));
         let read = (now.read / rows).min(1.0);
         let probed = counts.joins.first().map_or(now.source, |join| join.taken().0 as f64);
-        let joined = probed.max(now.source - BATCH_ROWS) / now.source.max(1.0);
+        let ahead = if self.joins_all_rows { ROWS_READ_AHEAD } else { BATCH_ROWS };
+        let joined = probed.max(now.source - ahead) / now.source.max(1.0);
         let progress = if now.source == 0.0 { read } else { read * joined.min(1.0) };
         let earlier = self.withdraw(slice);
         let before = earlier.as_ref().map(|it| Flow::counted(&it.counts)).unwrap_or_default();
@@ -248,6 +252,14 @@ mod tests {
         forecast.report(0, &counts(800_000, 0));
         forecast.report(0, &counts(810_000, 3_000_000));
         assert_eq!(forecast.remainder().joins[0].yielded.round(), 6e7);
+    }
+
+    #[test]
+    fn rows_that_were_read_ahead_of_an_exploding_join_are_yet_to_be_joined() {
+        let mut forecast = Forecast { joins_all_rows: true, ..Forecast::new(vec![1e6]) };
+        let (scanned, source) = (Rows(20_000), Rows(20_000));
+        forecast.report(0, &Counts { scanned, source, ..counts(10, 2_000_000) });
+        assert_eq!(forecast.remainder().joins[0].yielded.round(), 2e11);
     }
 
     #[test]

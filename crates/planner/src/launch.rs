@@ -466,6 +466,7 @@ impl Planner {
         let expected = Flow::estimated(read, pipeline.source_rows, &pipeline.fanouts, written);
         let mut forecast = Forecast::new(rows);
         forecast.extend([], uncut_rows);
+        forecast.joins_all_rows = fragment.joins_all_rows();
         if fragment.lookup().is_none() && !self.narrow_percentiles(&mut stage, pipeline) {
             self.relay_window_edges(&mut stage, &pipeline.source);
             self.relay_sorted(&mut stage, pipeline);

@@ -33,6 +33,15 @@ impl Fragment {
         })
     }
 
+    /// Whether its first join takes all the rows of its source.
+    pub fn joins_all_rows(&self) -> bool {
+        let mut steps = self.steps.iter();
+        matches!(
+            steps.find(|it| !matches!(it, Step::Apply(Operator::Project(_)))),
+            Some(Step::Join(_))
+        )
+    }
+
     /// What it writes besides its sink, in the order of the steps: marks, and diverted rows.
     pub fn side_sinks(&self) -> impl Iterator<Item = Sink> {
         self.steps.iter().filter_map(|step| match step {

@@ -397,11 +397,10 @@ impl Connection {
             tokio::select! {
                 biased;
                 outcome = &mut running => break outcome,
-                notice = notices.next() => self.outbox.push(notice_response(&notice)),
-            }
-            // A gateway would hold it until the next mark, and a batch's replies must wait for its end.
-            if self.link.is_none() && self.batch.is_none() {
-                self.outbox.flush_without_waiting();
+                // A batch's replies must wait for its end.
+                notice = notices.next(), if self.batch.is_none() => {
+                    self.outbox.interject(&notice, self.link.is_some())
+                }
             }
         };
         drop(running);

@@ -19,7 +19,6 @@ use super::connection::Connection;
 use super::copy::CopyWriter;
 use super::rows::RowEncoder;
 use super::types::Format;
-use super::wire::notice_response;
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::memory::{Held, Meter, ORDINARY_BYTES};
 use pivotwell_coordinator::session::{Answer, CopyFormat, CopyOptions};
@@ -118,6 +117,7 @@ impl Connection {
         layout: Arc<Layout>,
         rows: Range<u64>,
     ) -> Result<u64> {
+        let has_gateway = self.link.is_some();
         let mut marks = self.row_marks(answer, rows.start).await.zip(self.link.as_mut());
         let parts = (&self.session, &self.prepared);
         let (interrupt, outbox) = (self.session.interrupt(), &mut self.outbox);
@@ -131,13 +131,13 @@ impl Connection {
                     biased;
                     next = encodings.next() => Some(next),
                     notice = notices.next() => {
-                        outbox.push(notice_response(&notice));
-                        None
+                        outbox.interject(&notice, has_gateway);
+                        interrupt.guard(outbox.flush()).await?;
+                        continue;
                     }
                     Some(()) = no_longer_short => None,
                 };
                 let Some(next) = next else {
-                    // A gateway passes on only what a mark follows.
                     if let Some((marks, link)) = &mut marks {
                         marks.note_rows(0, link, parts, outbox).await?;
                     }

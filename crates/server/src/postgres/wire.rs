@@ -7,6 +7,7 @@ use futures::FutureExt;
 use pgwire::messages::response::NoticeResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 pub use pivotwell_coordinator::pg_types::check_text;
+use pivotwell_gateway::contract::{ToGateway, control};
 use pivotwell_protocol::{Error, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::OwnedSemaphorePermit;
@@ -156,8 +157,14 @@ impl Outbox {
         }
     }
 
-    /// Sends as much as the socket takes at once.
-    pub fn flush_without_waiting(&mut self) {
+    /// Tells of a running query at once, as far as the socket takes it.
+    pub fn interject(&mut self, notice: &Error, has_gateway: bool) {
+        let start = self.waiting.len();
+        self.push(notice_response(notice));
+        if has_gateway {
+            let notice = ToGateway::Notice(self.waiting.split_off(start).into());
+            self.waiting.extend(control(&notice));
+        }
         let _ = self.flush().now_or_never();
     }
 
