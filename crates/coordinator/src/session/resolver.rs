@@ -71,7 +71,7 @@ impl<'a> Resolver<'a> {
     pub fn run(&mut self, query: &mut Query) -> Result<(UsedRelations, FullNames)> {
         let target = self.target.get();
         loop {
-            let used = UsedRelations::of(query, &self);
+            let used = UsedRelations::of(query, &*self);
             match self.unknown.take() {
                 Some(name) if self.tables.discover(self.reader, &name)? => {
                     self.directory = self.tables.directory()?;
