@@ -28,7 +28,7 @@ TABLES = """
     GRANT SELECT ON pairs TO eve
 """
 #: It makes 100 billion pairs, so no test sees its end.
-RUNAWAY = "SELECT max(p.id * l.id % 977) FROM parcels p JOIN legs l ON p.route = l.route"
+RUNAWAY = "SELECT stddev(p.id * l.id % 977) FROM parcels p JOIN legs l ON p.route = l.route"
 #: It takes a second or two in a shuffle's two stages, and has every id of `parcels` once.
 SLOW = """SELECT id FROM (SELECT id, max(md5(md5(md5(route::text)))) AS digest FROM parcels
     GROUP BY id) g WHERE md5(md5(digest)) <> ''"""
@@ -184,7 +184,7 @@ def test_a_timeout_or_its_expiry_ends_a_parked_query(cluster, root):
 
 def test_a_views_reader_is_told_nothing_that_its_forecast_knows(cluster, root):
     """Her budget is far below the forecast, and must not park the query for that."""
-    sql = "SELECT max(n) FROM pairs"
+    sql = "SELECT stddev(n) FROM pairs"
     with (
         running(cluster, "eve", sql, "SET pivotwell.cpu_budget = '30s'") as query,
         log_in(cluster, "eve") as eve,
