@@ -13,6 +13,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Any
 
 from benchmarks import local
 from harness import datasets
@@ -42,7 +43,7 @@ class Watched:
 
 
 def watch(database: Database, watcher: Client, sql: str, options: argparse.Namespace) -> Watched:
-    looks = []
+    looks: list[tuple[Any, ...]] = []
     if not options.unchecked:
         database.expect(sql)
     with ThreadPoolExecutor(1) as pool:

@@ -5,7 +5,7 @@ Queries must take turns for that memory and for the disks. None may fail for lac
 
 import sys
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from tests.checker import clients, history
@@ -14,8 +14,12 @@ from tests.checker.command import Scenario
 from tests.checker.faults import KINDS
 from tests.checker.judge import CHECKS, errors_follow_rows
 from tests.checker.record import Record
+from tests.checker.workload import JOINS
 
 RUNNING = 200
+#: Their answers are short, or else the clients would take longer to read them than the cluster.
+_CASES = ("mark", "wide_totals", "three_tables", "long_keys", "top")
+SUMMARIES = replace(JOINS, cases={name: JOINS.cases[name] for name in _CASES})
 
 
 class Clients(clients.Clients):
@@ -39,12 +43,12 @@ def crowd_hit(record: Record) -> Iterator[str]:
 class Plan(first.Plan):
     queries: int = 1000
     faults: int = 30
-    clients: int = RUNNING + RUNNING // 5
+    clients: int = RUNNING + RUNNING // 2
     memory_mib: int = 256
 
 
 def run(plan: Plan, folder: Path) -> Record:
-    return first.run(plan, folder, clients_type=Clients)
+    return first.run(plan, folder, SUMMARIES, Clients)
 
 
 SCENARIO = Scenario(Plan, KINDS, run, [*CHECKS, errors_follow_rows, crowd_hit])

@@ -138,7 +138,7 @@ fn line(Adaptation { version, kind, reason, .. }: &Adaptation) -> String {
 fn outlook(forecast: &Forecast) -> Option<String> {
     let time = forecast.time_left().filter(|_| forecast.seconds_left > Some(WORTH_A_FORECAST))?;
     let because = forecast.reason.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
-    Some(harmless(&format!("{:.0}% done, {time}{because}", 100.0 * forecast.progress)).into())
+    Some(harmless(&format!("{:.0}% done, {time}{because}", 100.0 * forecast.progress)))
 }
 
 fn message(progress: &Progress, rows: u64) -> String {
