@@ -12,13 +12,13 @@ mod tests;
 
 use std::time::Duration;
 
-use pivotwell_protocol::{Bytes, JoinKind, Layout, Operator, Side, StageId, Strategy};
+use pivotwell_protocol::{Bytes, JoinKind, Layout, Operator, Side, StageId, Step, Strategy};
 
 pub use self::cause::Cause;
 use self::cause::Causes;
 use crate::checkpoint::ROWS_TO_JUDGE;
 use crate::estimates::Estimates;
-use crate::forecast::Flow;
+use crate::forecast::{Flow, JoinFlow};
 use crate::plan::{Apply, Columns, Filling, Join, Origin, Plan, Scan, Source};
 use crate::planner::Planner;
 use crate::stage::Launched;
@@ -337,6 +337,7 @@ impl<'a> Walk<'a> {
                 let step = self.stage(id).joins().position(|step| step.id == join.id)?;
                 course.joins.get(step).copied().filter(|it| it.probed > 0.0)
             });
+            let counted = counted.map(|it| self.allow_for_held_rows(*branch, it));
             branch.rows = counted.map_or(branch.rows * fanout, |it| it.yielded);
             made += counted.map_or(branch.rows / if tests_all { kept } else { 1.0 }, |it| it.made);
         }
@@ -348,6 +349,28 @@ impl<'a> Walk<'a> {
         let left = self.charge(&stream, building + matching + gathering);
         self.causes.note(plan, left, probed.max(built), made);
         Stream { branches: flowing, believed }
+    }
+
+    /// An aggregate before a join reads a whole slice before the join has had any of it. So a slice whose join
+    /// explodes seems nearly done, and the estimate of the join's input is the better guide.
+    fn allow_for_held_rows(&mut self, branch: Branch, counted: JoinFlow) -> JoinFlow {
+        const EXPLOSION: f64 = 1000.0;
+        let holds_rows = |id: &StageId| {
+            let steps = self.stage(*id).fragment.steps.iter();
+            let mut before = steps.take_while(|it| !matches!(it, Step::Join(_)));
+            before.any(|it| matches!(it, Step::Apply(Operator::PartialAggregate(_))))
+        };
+        let explodes = counted.made > EXPLOSION * counted.probed.min(branch.rows);
+        let Some(stage) = branch.stage.filter(|it| explodes && holds_rows(it)) else {
+            return counted;
+        };
+        let times = (branch.rows / counted.probed).max(1.0);
+        self.work_of(stage).whole.iter_mut().for_each(|whole| *whole *= times);
+        JoinFlow {
+            probed: branch.rows,
+            yielded: counted.yielded * times,
+            made: counted.made * times,
+        }
     }
 
     fn fill(&mut self, plan: &'a Plan, filling: &'a Filling) -> Stream {
