@@ -179,7 +179,9 @@ def test_a_timeout_or_its_expiry_ends_a_parked_query(cluster, root):
         setting(root, "ada", "max_parked_time", "200ms"),
         running(cluster, "ada", RUNAWAY, budget) as query,
     ):
-        assert query.sqlstate == "57014" and "parked for 200 ms" in query.row(root, "error > ''").error
+        assert (
+            query.sqlstate == "57014" and "parked for 200 ms" in query.row(root, "error > ''").error
+        )
 
 
 def test_a_views_reader_is_told_nothing_that_its_forecast_knows(cluster, root):
