@@ -22,6 +22,7 @@ use pivotwell_protocol::{AttemptId, Blocks, Piece, Selection, StageId, StalledRe
 use super::QueryExecution;
 use crate::context::Context;
 use crate::ledger::{Attempt, Loss, Outputs};
+use crate::shares::Length;
 use crate::workers::Liveness;
 
 /// A silent holder holds a query up once one in so many of its attempts wait for nothing else.
@@ -47,6 +48,9 @@ impl QueryExecution {
         let (Some(holder), Some(on)) = (cx.workers.get(id), cx.workers.get(worker)) else { return };
         // A holder that has said nothing for most of the stall is about to be found silent.
         let answers = cx.now < holder.heard_at + holder.pace.beat + reader.stall.waited / 2;
+        if !answers && holder.liveness == Liveness::Active {
+            return self.bypass_quiet_holder(cx, id, reader);
+        }
         let is_late = reader.stall.is_lagging || reader.stall.waited >= holder.pace.patience;
         let is_slow = is_late && !cx.workers.is_busy_serving(holder, cx.now);
         if !answers || holder.is_catching_up(cx.now) || !(is_slow || holder.cut_off) {
@@ -67,6 +71,21 @@ impl QueryExecution {
             if holder.cut_off || !is_hidden && !is_hot() {
                 self.stalls.charge(id, (attempt.stage, worker), lost, cx.now);
             }
+        }
+    }
+
+    /// A large cluster takes seconds to find a holder silent. A short query has its few outputs made again
+    /// as soon as `reader` has waited for as long as they took.
+    fn bypass_quiet_holder(&mut self, cx: &Context<'_>, holder: WorkerId, reader: &StalledReader) {
+        let slots = cx.workers.get(holder).map_or(1, |it| it.hello.slots);
+        let is_worth_it = cx.shares.length(self.term.query, cx.workers.slots()) != Length::Long
+            && reader.stall.waited * slots >= self.ledger.work_on(holder)
+            && !self.stalls.is_in_grace(holder, reader.stall.waited);
+        let attempt = reader.attempt.and_then(|id| self.ledger.attempts().get(&id));
+        let Some(attempt) = attempt.filter(|_| is_worth_it) else { return };
+        for (stage, slice) in self.read_from(holder, &BTreeSet::from([attempt.stage])) {
+            self.trace.expenses.blame(holder, DiscardReason::WorkerSilent);
+            self.ledger.want_second_source(stage, slice, holder);
         }
     }
 
@@ -273,15 +292,19 @@ impl QueryExecution {
         times.sum()
     }
 
-    /// Asks for second sources of what `stages` read from `holder`, as far as its account pays for them.
-    fn relieve(&mut self, cx: &mut Context<'_>, holder: WorkerId, stages: &BTreeSet<StageId>) {
-        let Some(is_cut_off) = cx.workers.get(holder).map(|it| it.cut_off) else { return };
+    /// The slices that `stages` read from `holder`, and that can have a second source.
+    fn read_from(&self, holder: WorkerId, stages: &BTreeSet<StageId>) -> Vec<(StageId, usize)> {
         let stages = stages.iter().filter_map(|stage| self.ledger.stages().get(stage));
         let reads: BTreeSet<_> = stages.flat_map(|entry| &entry.reads).collect();
         let slices = reads.into_iter().flat_map(|&id| self.ledger.replaceable(id, holder));
         let slices = BTreeSet::from_iter(slices).into_iter();
-        let slices = slices.flat_map(|it| self.ledger.with_members(it, holder));
-        for (stage, slice) in Vec::from_iter(slices) {
+        slices.flat_map(|it| self.ledger.with_members(it, holder)).collect()
+    }
+
+    /// Asks for second sources of what `stages` read from `holder`, as far as its account pays for them.
+    fn relieve(&mut self, cx: &mut Context<'_>, holder: WorkerId, stages: &BTreeSet<StageId>) {
+        let Some(is_cut_off) = cx.workers.get(holder).map(|it| it.cut_off) else { return };
+        for (stage, slice) in self.read_from(holder, stages) {
             let entry = self.ledger.stage(stage);
             let cost = entry.usual(slice, entry.timing.busy.as_secs_f64()).unwrap_or_default();
             let account = self.stalls.account(holder);

@@ -99,6 +99,10 @@ impl QueryExecution {
         let team = |id| index.team_of(id).into_iter().flat_map(|team| &teams[team]).copied();
         let is_ready = |slice: &usize| self.ledger.has_relayed_inputs(entry, *slice);
         let may_move = entry.is_worth_moving() && cx.workers.get(free)?.is_idle();
+        // A gather has a slice for each team, and would end with the slowest of those homes.
+        let is_sparse = entry.tie() == Some(Tie::None)
+            && entry.slices.len() <= teams.len()
+            && entry.stage.is_relay;
         let take_over = |helper| {
             let any = index.team_of(helper).map_or(HOMES_OF_AN_OUTSIDER, |_| 0);
             let homes = team(helper).chain(index.homes().take(any));
@@ -114,6 +118,14 @@ impl QueryExecution {
                 return (may_move && is_spare(&id)).then(|| take_over(id))?;
             };
             match usable(id) {
+                Some(_) if is_sparse => {
+                    let slice = self.first_ready(entry, waiting, awaited)?;
+                    let able =
+                        team(id).filter_map(|id| Some((id, usable(id).filter(|it| has_room(it))?)));
+                    let soonest = able
+                        .min_by_key(|(other, it)| (it.load().0, it.slowness.class(), *other != id));
+                    Some(Choice::Run(slice, soonest?.0))
+                }
                 Some(worker) if has_room(worker) => {
                     Some(Choice::Run(self.first_ready(entry, waiting, awaited)?, id))
                 }

@@ -54,3 +54,21 @@ fn a_second_holder_has_all_files_of_the_slices_that_it_takes_over() {
     let remote = Interval::since(before, &cluster).remote();
     assert!(remote < 0.02, "{remote} among many queries");
 }
+
+#[test]
+fn a_short_query_does_not_wait_until_a_paused_holder_is_found_silent() {
+    let setup = Setup { workers: 600, rows_a_worker: 36_000_000, seed: 0 };
+    let calm = Cluster::of(setup, STEADY).alone(Kind::Wide).took;
+    let pause = (calm / 2, 17, Fault::Pause(Duration::from_secs(10)));
+    let paused = Cluster::of(setup, STEADY).alone_with(Kind::Wide, [pause]).took;
+    assert!(paused < calm + Duration::from_secs(1), "{paused:?} against {calm:?}");
+}
+
+#[test]
+fn a_gather_does_not_run_on_a_worker_that_has_proved_slow() {
+    let mut cluster =
+        Cluster::of(Setup { workers: 100, rows_a_worker: 36_000_000, seed: 0 }, STEADY);
+    (0..100).step_by(3).for_each(|id| cluster.strike(id, Fault::Slow(5.0)));
+    let [.., tail] = [(); 3].map(|()| cluster.tail_of(Kind::InPlace));
+    assert!(tail.took - tail.last < Duration::from_millis(80), "{tail:?}");
+}
