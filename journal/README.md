@@ -104,6 +104,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [And the second on 240?](second-run-on-240-machines.md) | Joins in place are three times as fast, and leave workers idle. |
 | [Why did scans of striped tables leave workers idle?](striped-scans.md) | The scheduler cut and offered the wrong slices. |
 | [Where does a late holder's work go?](work-stays-with-its-holders.md) | To the holders of its second copies, along chains. Not to readers. |
+| [Why did queries wait for a few workers?](tails-and-turns.md) | Slices with several second holders, a rank that workers lost, and races that found no place. Not for a turn. |
 | [How does a long query gain ground?](long-queries.md) | By short slices, copies made while it writes, and going first once it is well begun. |
 | [What do joins in place read from peers?](reads-from-peers.md) | A hot key's pages, again and again. Now once for each worker. |
 | [Which plans hold on a thousand workers?](plans-on-a-thousand-workers.md) | Those that price the network, and keep the order of rows. By a model. |
