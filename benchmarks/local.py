@@ -30,7 +30,7 @@ def cluster(data: Path | str, size: argparse.Namespace, **shape) -> Iterator[Clu
         yield started
 
 
-class _StoredDatabase(Database):
+class StoredDatabase(Database):
     def create_tables(self) -> None:
         load(self.cluster, self.data, stored=True)
 
@@ -41,7 +41,7 @@ def database(
 ) -> Iterator[Database]:
     """DuckDB gets as many threads as the workers have cores."""
     data = datasets.dataset(suite, scale)
-    kind = _StoredDatabase if stored else Database
+    kind = StoredDatabase if stored else Database
     with (
         cluster(data.folder, size, **shape) as started,
         kind(started, data, size.workers * size.slots) as loaded,

@@ -55,7 +55,13 @@ def dataset(suite: str, scale: float, seed: int = 1, disorder: float = 0) -> Dat
     if suite == "freight":
         name += f"-disorder-{disorder:g}" if disorder else ""
         return DataSet(cached(name, lambda folder: _make_freight(scale, seed, disorder, folder)))
-    return DataSet(cached(name, lambda folder: _make_from_ddl(suite, scale, seed, folder)))
+    return from_ddl(suite, (_BENCHMARKS / suite / "tables.ddl").read_text(), scale, seed)
+
+
+def from_ddl(name: str, ddl: str, scale: float, seed: int) -> DataSet:
+    """The tables that DuckDB creates by `ddl`, which may use the benchmarks' macros."""
+    name += f"-{scale:g}" + ("" if seed == 1 else f"-seed-{seed}")
+    return DataSet(cached(name, lambda folder: _make_from_ddl(ddl, scale, seed, folder)))
 
 
 def from_script(script: Path) -> DataSet:
@@ -139,11 +145,11 @@ def _make_freight(scale: float, seed: int, disorder: float, folder: Path) -> Non
     subprocess.run([paths.PROGRAM, "generate", *flags], check=True, stdout=subprocess.DEVNULL)
 
 
-def _make_from_ddl(suite: str, scale: float, seed: int, folder: Path) -> None:
+def _make_from_ddl(ddl: str, scale: float, seed: int, folder: Path) -> None:
     spill = folder / "spill"
     with duckdb.connect(config={"temp_directory": str(spill)}) as db:
         db.execute("SET enable_progress_bar = false")
         db.execute(f"CREATE MACRO scale() AS {scale}; CREATE MACRO seed() AS {seed}")
         db.execute((_BENCHMARKS / "macros.ddl").read_text())
-        db.execute((_BENCHMARKS / suite / "tables.ddl").read_text())
+        db.execute(ddl)
         _export_all(db, folder, least_rows_per_file=100_000)
