@@ -52,6 +52,9 @@ _QUERIES = [
     "SELECT id, (SELECT id FROM a WHERE {on} ORDER BY {by}, id DESC LIMIT 1) FROM b",
     "SELECT id, (SELECT max({c}) FROM b WHERE {on}) > {c} FROM a",
     "SELECT id, (SELECT min(i0) FROM a WHERE {on}) FROM b",
+    _PAIRS + "LEFT JOIN LATERAL (SELECT id - a.id id FROM b WHERE {on} {first}) b ON true",
+    _PAIRS + "JOIN LATERAL (SELECT a.id + 99 / id id FROM b WHERE {on} {first}) b ON b.id > 9",
+    "SELECT id, (SELECT coalesce(a.i0, b.id) FROM a WHERE {on} ORDER BY {by}, id LIMIT 1) FROM b",
 ]
 
 
@@ -83,7 +86,8 @@ def _query(chance: random.Random) -> str:
         tests.append(f"({test})")
     key = chance.choice([column, chance.choice(list(_TYPES))]) + "0"
     order = key + chance.choice(["", " DESC", " DESC NULLS LAST"])
-    return chance.choice(_QUERIES).format(on=" AND ".join(tests), by=order, c=key)
+    first = f"ORDER BY {order}, b.id LIMIT 1"
+    return chance.choice(_QUERIES).format(on=" AND ".join(tests), by=order, c=key, first=first)
 
 
 def compare(folder: Path, seed: int, count: int, rows: int) -> tuple[int, list[str]]:

@@ -391,6 +391,17 @@ impl Unnester {
             let tests = [Expr::from(found).is_not_null()].into_iter().chain(condition);
             return Ok(filter(outer.plan, tests.filter(|_| kind == Inner).collect()));
         }
+        if (kind == Inner || kind == Left && is_always)
+            && let Some((found, values)) = self.join_first_row(&mut outer, &right)?
+        {
+            let values = values.into_iter().zip(right.schema().columns());
+            let values = values.map(|(value, name)| named(value, &name));
+            let condition = condition.map(|it| outer.resolve(it)).transpose()?;
+            let rows = filter(outer.plan, Vec::from_iter((kind == Inner).then_some(found)));
+            let rows =
+                project(rows, columns(outer.source.schema()).into_iter().chain(values).collect())?;
+            return Ok(filter(rows, condition.filter(|_| !is_always).into_iter().collect()));
+        }
         let mut lifted = self.lift(&outer.source, right)?;
         lifted.conditions.extend(condition);
         outer.join(kind, lifted.plan, lifted.conditions)?;

@@ -4,15 +4,15 @@
 //! ranks the pairs. A lookup is one left join that keeps only the first match, and reads the outer
 //! rows once.
 
-use datafusion::common::Result;
+use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan, SkipType, SortExpr,
+    Aggregate, Expr, ExprSchemable, FetchType, Limit, LogicalPlan, SkipType, SortExpr, lit, when,
 };
 
-use super::lift::{Lifted, select};
-use super::{Unnester, can_raise, is_outer};
+use super::lift::{Lifted, export, select};
+use super::{Outer, Unnester, can_raise, is_outer, is_subquery};
 use crate::aggregates::{MAX_FLOAT, MIN_FLOAT};
-use crate::algebra::{columns, extend, mentions, named};
+use crate::algebra::{columns, contains, extend, inline, mentions, named};
 use crate::barrier::hidden_view;
 use crate::functions::first_match::first_match_by;
 use crate::with::computed_once;
@@ -36,12 +36,7 @@ impl Unnester {
                         columns(alias.input.schema()).into_iter().zip(alias.schema.columns());
                     lists.push(pairs.map(|(column, name)| named(column, &name)).collect());
                 }
-                LogicalPlan::Limit(limit) => {
-                    match (limit.get_skip_type()?, limit.get_fetch_type()?) {
-                        (SkipType::Literal(0), FetchType::Literal(Some(1))) => is_limited = true,
-                        _ => break,
-                    }
-                }
+                LogicalPlan::Limit(limit) if is_one_row(limit)? => is_limited = true,
                 LogicalPlan::Sort(sort) if is_limited && sort.fetch.is_none() => {
                     let first = self.first_by(outer, &sort.input, sort.expr.clone())?;
                     return first.map(|it| lists.into_iter().try_rfold(it, select)).transpose();
@@ -53,7 +48,32 @@ impl Unnester {
         Ok(None)
     }
 
-    /// The same for an aggregate without groups whose only call is `max` or `min`.
+    /// Joins such a row to `outer` although its select list reads the outer row or can fail, by leaving that
+    /// list for afterwards. Returns a test of whether there is a row, and its values, which are else NULL.
+    pub(super) fn join_first_row(
+        &mut self,
+        outer: &mut Outer,
+        inner: &LogicalPlan,
+    ) -> Result<Option<(Expr, Vec<Expr>)>> {
+        let Some((rows, order, values)) = without_select_list(inner)? else { return Ok(None) };
+        let Some(first) = self.first_by(&outer.source, rows, order)? else { return Ok(None) };
+        let read = columns(rows.schema()).into_iter().chain([lit(true)]).collect();
+        let (first, mut read) = export(self, first, read)?;
+        let found = read.pop().unwrap_or_default().is_not_null();
+        outer.join(JoinType::Left, first.plan, first.conditions)?;
+        let values = values.into_iter().map(|value| {
+            let value = outer.resolve(inline(value, rows.schema(), &read)?)?;
+            if value.try_as_col().is_some() && read.contains(&value) {
+                Ok(value)
+            } else {
+                when(found.clone(), value).end()
+            }
+        });
+        let values = values.collect::<Result<_>>()?;
+        Ok(Some((found, values)))
+    }
+
+    /// The same as [`Self::first_row`] for an aggregate without groups whose only call is `max` or `min`.
     pub(super) fn extreme(
         &mut self,
         outer: &LogicalPlan,
@@ -94,6 +114,54 @@ impl Unnester {
         lifted.conditions.push(first_match_by(order));
         Ok(Some(lifted))
     }
+}
+
+/// If `inner` is the first of some sorted rows: those rows, their order, and its columns in terms of them.
+fn without_select_list(
+    inner: &LogicalPlan,
+) -> Result<Option<(&LogicalPlan, Vec<SortExpr>, Vec<Expr>)>> {
+    /// Each list that is put into the one above can double its size.
+    const MOST_LISTS: usize = 4;
+    let (mut node, mut values, mut order) =
+        (inner, columns(inner.schema()), Vec::<SortExpr>::new());
+    let (mut is_limited, mut lists) = (false, 0);
+    loop {
+        let own = match node {
+            LogicalPlan::Projection(list)
+                if lists < MOST_LISTS
+                    && !mentions(node, |it| it.is_volatile_node() || is_subquery(it)) =>
+            {
+                lists += 1;
+                list.expr.clone()
+            }
+            LogicalPlan::SubqueryAlias(alias)
+                if computed_once(node).or(hidden_view(node)).is_none() =>
+            {
+                columns(alias.input.schema())
+            }
+            LogicalPlan::Limit(limit) if order.is_empty() && is_one_row(limit)? => {
+                is_limited = true;
+                columns(node.schema())
+            }
+            LogicalPlan::Sort(sort) if is_limited && order.is_empty() && sort.fetch.is_none() => {
+                order.clone_from(&sort.expr);
+                columns(node.schema())
+            }
+            _ => break,
+        };
+        for expr in values.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)) {
+            *expr = inline(std::mem::take(expr), node.schema(), &own)?;
+        }
+        node = node.inputs()[0];
+    }
+    let varies = |it: &Expr| is_outer(it) || it.is_volatile_node() || can_raise(it, node.schema());
+    let is_sorted = !order.is_empty() && !order.iter().any(|key| contains(&key.expr, varies));
+    Ok(is_sorted.then_some((node, order, values)))
+}
+
+fn is_one_row(limit: &Limit) -> Result<bool> {
+    let counts = (limit.get_skip_type()?, limit.get_fetch_type()?);
+    Ok(matches!(counts, (SkipType::Literal(0), FetchType::Literal(Some(1)))))
 }
 
 /// Whether the node's expressions can be computed once for all rows of its input, before any is asked for.

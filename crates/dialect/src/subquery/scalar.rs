@@ -80,6 +80,11 @@ impl Unnester {
             return self.checked_scalar(outer, inner, value);
         }
         let first = self.first_row(&outer.source, &inner)?;
+        if first.is_none()
+            && let Some((_, mut values)) = self.join_first_row(outer, &inner)?
+        {
+            return Ok(values.swap_remove(0));
+        }
         let lifted = first.map_or_else(|| self.lift(&outer.source, inner), Ok)?;
         let (lifted, mut values) = export(self, lifted, vec![value])?;
         let kind = if always_a_row { JoinType::Inner } else { JoinType::Left };
