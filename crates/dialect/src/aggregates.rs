@@ -50,7 +50,7 @@ use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
 pub use self::numerics::{SPREAD, ZERO_LIKE};
 pub use self::ordered::IN_ORDER;
-pub use self::percentile::{Bracket, Narrower, Samples};
+pub use self::percentile::{Bracket, DISCRETE, Narrower, Samples, has_ordinals};
 pub use self::picks::PICK;
 use self::texts::Texts;
 pub use self::weighted::{Copies, checked, keeping_states, weighted};
@@ -150,6 +150,12 @@ pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
 /// Whether this is one of the aggregates that give the same bits in whatever order the rows come.
 pub fn is_exact_aggregate(name: &str) -> bool {
     DEFINITIONS.iter().any(|(names, _)| names[0] == name)
+}
+
+/// Whether the states of this aggregate are as small for any number of rows as for a few.
+pub fn has_few_states(name: &str) -> bool {
+    ["count", "min", "max", "bool_and", "bool_or", "bit_and", "bit_or"].contains(&name)
+        || is_exact_aggregate(name) && name != COUNT_TEXTS.name()
 }
 
 /// Whether an `ORDER BY` among a call's arguments can change its result.

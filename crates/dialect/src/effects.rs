@@ -41,6 +41,7 @@ const ORDERLESS_AGGREGATES: &[&str] = &[
     "median",
     "min",
     "percentile_cont",
+    "__percentile_disc",
     "regr_count",
 ];
 
@@ -118,6 +119,14 @@ pub fn is_volatile(expr: &Expr, input: &DFSchema) -> bool {
             Expr::AggregateFunction(call) if call.func == *IN_ORDER => {
                 !matches!(call.params.args[0].get_type(input), Ok(DataType::Struct(keys))
                     if !keys.iter().any(|key| type_has_spellings(key.data_type())))
+            }
+            // Rows that tie in an order that ends with the value have the same value.
+            Expr::AggregateFunction(call)
+                if call.func.name() == "first_value"
+                    && let Some(last) = call.params.order_by.last()
+                    && call.params.args.first() == Some(&last.expr) =>
+            {
+                !last.expr.get_type(input).is_ok_and(|it| crate::grouping::is_own_key(&it))
             }
             Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
             Expr::WindowFunction(call) => sees_order_of_ties(call),

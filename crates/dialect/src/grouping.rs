@@ -1,12 +1,15 @@
 //! Rewrites of aggregates, once no other pass can add any.
 
-use datafusion::common::{Column, Result};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::functions_aggregate::expr_fn::{count, first_value};
+use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, grouping_set, lit, when,
 };
 
-use crate::aggregates::{COUNT_TEXTS, DISTINCT_ITEMS, MAX_FLOAT, MIN_FLOAT, SUM};
+use crate::aggregates::{COUNT_TEXTS, DISTINCT_ITEMS, MAX_FLOAT, MIN_FLOAT, PICK, SUM};
 use crate::algebra::{
     aggregate, columns, contains, extend, map_exprs, map_inputs, named, project, refresh, replace,
     take,
@@ -68,9 +71,14 @@ fn calls(node: &Aggregate) -> Vec<AggregateFunction> {
 }
 
 /// A `DISTINCT` aggregate holds a set for each group, on one worker, and cannot spill it. Grouping
-/// by the value first spreads that work over the cluster.
+/// by the value first spreads that work over the cluster. It also counts each value for a `mode`.
 fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
-    let calls = calls(node);
+    let mut calls = calls(node);
+    let modes = Vec::from_iter(calls.iter().map(|call| mode_descends(call, node.input.schema())));
+    for (call, _) in calls.iter_mut().zip(&modes).filter(|it| it.1.is_some()) {
+        call.params.args.truncate(1);
+        call.params.distinct = true;
+    }
     let Some(values) = distinct_values(&calls) else { return Ok(None) };
     let name = |kind: &str, at: usize| Column::from_name(format!("__{kind}{at}"));
     let (mut first_step, mut second_step, mut counts) = (vec![], vec![], vec![]);
@@ -96,6 +104,17 @@ fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
             counts.extend((call.func.name() == "count").then_some(node.group_expr.len() + at));
             first_step.push(named(plain, &input));
         }
+        if let Some(descends) = modes[at] {
+            let (value, times) = (Expr::from(input), name("times", 0));
+            let counted = named(count(lit(1_i64)), &times);
+            first_step.extend((!first_step.contains(&counted)).then_some(counted));
+            let order =
+                vec![Expr::from(times).sort(false, false), value.clone().sort(!descends, false)];
+            let mode =
+                first_value(value.clone(), vec![]).filter(value.is_not_null()).order_by(order);
+            second_step.push(named(mode.build()?, &name("total", at)));
+            continue;
+        }
         let mut total = function.call(vec![input.into()]);
         if !params.distinct && values.len() > 1 {
             total = total.filter(Expr::from(name("first", 0))).build()?;
@@ -116,9 +135,29 @@ fn in_two_steps(node: &Aggregate) -> Result<Option<LogicalPlan>> {
         if counts.contains(&at) {
             result = when(result.clone().is_not_null(), result).otherwise(lit(0_i64))?;
         }
+        if at.checked_sub(node.group_expr.len()).is_some_and(|call| modes[call].is_some()) {
+            result = make_array(vec![result]);
+        }
         results.push(named(result.cast_to(wanted.1.data_type(), totals.schema())?, &wanted.into()));
     }
     project(totals, results).map(Some)
+}
+
+/// If `call` picks only a mode, of values that can be grouped by: whether the greatest of those that tie wins.
+fn mode_descends(call: &AggregateFunction, input: &DFSchema) -> Option<bool> {
+    let [value, Expr::Literal(ScalarValue::Float64(None), _), descends] = &call.params.args[..]
+    else {
+        return None;
+    };
+    (call.func == *PICK && is_own_key(&value.get_type(input).ok()?)).then(|| *descends == lit(true))
+}
+
+/// Whether equal values of this type are the same.
+pub fn is_own_key(data_type: &DataType) -> bool {
+    use DataType::{Boolean, Date32, Decimal128, Timestamp};
+    data_type.is_integer()
+        || data_type.is_string()
+        || matches!(data_type, Boolean | Date32 | Timestamp(..) | Decimal128(..))
 }
 
 /// What a `DISTINCT` call of one argument aggregates: NULL for the rows that its filter rejects.
@@ -144,7 +183,7 @@ fn distinct_values(calls: &[AggregateFunction]) -> Option<Vec<Expr>> {
     }
     let adds_nulls = values.len() > 1 || distinct().any(|call| call.params.filter.is_some());
     let ignore_nulls =
-        ["count", "sum", "sum_bigint", "sum_real", "avg", "avg_numeric", "min", "max"];
+        ["count", "sum", "sum_bigint", "sum_real", "avg", "avg_numeric", "min", "max", PICK.name()];
     let safe = !adds_nulls || distinct().all(|call| ignore_nulls.contains(&call.func.name()));
     Some(values).filter(|values| safe && (1..=MOST_VALUES).contains(&values.len()))
 }

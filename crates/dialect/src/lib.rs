@@ -52,8 +52,8 @@ mod with;
 
 pub use accepted::check as check_accepted;
 pub use aggregates::{
-    Bracket, Collector, Copies, Fold, Narrower, Samples, checked, is_exact_aggregate,
-    keeping_states, weighted,
+    Bracket, Collector, Copies, Fold, Narrower, Samples, checked, has_few_states,
+    is_exact_aggregate, keeping_states, weighted,
 };
 pub use algebra::values;
 pub use bind::{TABLE_OID, TableKeys, VECTORS, print_vectors, printed, vector_columns};

@@ -12,13 +12,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Column, Result, ScalarValue};
-use datafusion::functions_nested::expr_fn::array_element;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::functions_nested::expr_fn::{array_element, make_array};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit};
 use pivotwell_visit::TreeNode;
 
-use crate::aggregates::PICK;
-use crate::algebra::{aggregate, any_node, map_exprs, map_inputs, mentions, named, replace};
+use crate::aggregates::{DISCRETE, PICK, has_ordinals};
+use crate::algebra::{
+    aggregate, any_node, columns, map_exprs, map_inputs, mentions, named, project, replace,
+};
 use crate::functions::{PERCENTILE_RANK, SORT_LIST, direction};
 
 /// Functions of a list that change only how each item is padded.
@@ -87,7 +89,7 @@ fn with_picks(plan: LogicalPlan, picks: &Picks) -> Result<LogicalPlan> {
                 *place = named(Expr::AggregateFunction(call), &name);
             }
         }
-        return aggregate(node.input.as_ref().clone(), node.group_expr, node.aggr_expr);
+        return with_own_percentiles(node);
     }
     let input = plan.inputs()[0].clone();
     let picked = |part: &Expr| {
@@ -97,6 +99,50 @@ fn with_picks(plan: LogicalPlan, picks: &Picks) -> Result<LogicalPlan> {
         Some(array_element(list.clone(), lit(at as i64 + 1)))
     };
     map_inputs(map_exprs(plan, |expr| replace(expr, picked))?, |input| with_picks(input, picks))
+}
+
+/// Gives each percentile that `node` picks a call of its own, if many workers can then find it together.
+fn with_own_percentiles(node: Aggregate) -> Result<LogicalPlan> {
+    let (mut calls, mut results) = (Vec::new(), columns(&node.schema));
+    let first_call = results.len() - node.aggr_expr.len();
+    for (at, written) in (first_call..).zip(node.aggr_expr) {
+        let percentiles = percentiles_of(&written, node.input.schema());
+        if percentiles.is_empty() {
+            calls.push(written);
+            continue;
+        }
+        let mut items = Vec::new();
+        for call in percentiles {
+            let name = Column::from_name(format!("__percentile{}", calls.len()));
+            calls.push(named(call, &name));
+            items.push(name.into());
+        }
+        results[at] = named(make_array(items), &node.schema.qualified_field(at).into());
+    }
+    let totals = aggregate(node.input.as_ref().clone(), node.group_expr, calls)?;
+    if results == columns(totals.schema()) { Ok(totals) } else { project(totals, results) }
+}
+
+/// A call for each pick of `call`, or none.
+fn percentiles_of(call: &Expr, input: &DFSchema) -> Vec<Expr> {
+    /// Each of those calls lists all values.
+    const MOST_PERCENTILES: usize = 4;
+    let Expr::AggregateFunction(call) = call.clone().unalias() else { return Vec::new() };
+    let Some((value, picks)) = call.params.args.split_first().filter(|_| call.func == *PICK) else {
+        return Vec::new();
+    };
+    let fits = picks.len() <= 2 * MOST_PERCENTILES
+        && !picks.contains(&lit(ScalarValue::Float64(None)))
+        && !call.params.filter.iter().any(|it| it.is_volatile())
+        && !value.is_volatile()
+        && value.get_type(input).is_ok_and(|it| has_ordinals(&it));
+    let own = picks.chunks(2).filter(|_| fits).map(|pick| {
+        let mut own = call.clone();
+        (own.func, own.params.args) =
+            (DISCRETE.clone(), [std::slice::from_ref(value), pick].concat());
+        Expr::AggregateFunction(own)
+    });
+    own.collect()
 }
 
 /// If `expr` picks from a list after sorting it: the list, and the pick.

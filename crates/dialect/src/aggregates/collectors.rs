@@ -25,7 +25,8 @@ pub struct Collector {
 
 #[derive(Clone)]
 enum Kind {
-    Percentile(Wanted),
+    /// With the type of its result.
+    Percentile(Wanted, DataType),
     /// With the same call, less its `DISTINCT`.
     Distinct(Arc<AggregateFunctionExpr>),
     CountTexts,
@@ -55,7 +56,7 @@ impl Collector {
         }
         if let Some(wanted) = percentile::wanted_by(call)? {
             return Ok(Some(Self {
-                kind: Kind::Percentile(wanted),
+                kind: Kind::Percentile(wanted, call.field().data_type().clone()),
                 value_type: DataType::Float64,
             }));
         }
@@ -78,7 +79,7 @@ impl Collector {
     pub fn values(&self, states: &ArrayRef) -> Result<ListArray> {
         match self.kind {
             Kind::CountTexts => texts::lists(states),
-            Kind::Percentile(_) if states.as_list::<i32>().values().null_count() > 0 => {
+            Kind::Percentile(..) if states.as_list::<i32>().values().null_count() > 0 => {
                 internal_err!("narrowed states cannot be sorted")
             }
             _ => Ok(states.as_list().clone()),
@@ -96,13 +97,15 @@ impl Collector {
 
     /// The order in which a [`Fold`] must get them.
     pub fn order(&self) -> SortOptions {
-        SortOptions::new(matches!(self.kind, Kind::Percentile(wanted) if wanted.descends), true)
+        SortOptions::new(matches!(self.kind, Kind::Percentile(wanted, _) if wanted.descends), true)
     }
 
     /// For a group that has `count` values.
     pub fn fold(&self, count: u64) -> Result<Fold> {
         let state = match &self.kind {
-            Kind::Percentile(wanted) => State::Picks(wanted.position(count as usize), vec![]),
+            Kind::Percentile(wanted, of) => {
+                State::Picks(wanted.position(count as usize), vec![], of.clone())
+            }
             Kind::Distinct(plain) => State::Plain(plain.create_accumulator()?),
             Kind::CountTexts => State::Count,
             Kind::InOrder(call, of) => State::Appender(Appender::new(call, of.clone())),
@@ -123,8 +126,8 @@ pub struct Fold {
 }
 
 enum State {
-    /// A percentile's position, and those of the two values around it that have come.
-    Picks(Option<f64>, Vec<f64>),
+    /// A percentile's position, those of the two values around it that have come, and its type.
+    Picks(Option<f64>, Vec<f64>, DataType),
     Plain(Box<dyn Accumulator>),
     Count,
     Picker(Picker),
@@ -139,7 +142,7 @@ impl Fold {
             _ => self.unseen(values)?,
         };
         match &mut self.state {
-            State::Picks(Some(position), picks) => {
+            State::Picks(Some(position), picks, _) => {
                 let (first, floats) = (*position as usize, values.as_primitive::<Float64Type>());
                 let here = |at: usize| floats.values().get(at.checked_sub(self.seen)?);
                 picks.extend([first, first + 1].into_iter().filter_map(here));
@@ -147,7 +150,7 @@ impl Fold {
             State::Plain(plain) => plain.update_batch(std::slice::from_ref(&values))?,
             State::Picker(picker) => picker.push(&values)?,
             State::Appender(appender) => appender.push(&values)?,
-            State::Picks(None, _) | State::Count => {}
+            State::Picks(None, ..) | State::Count => {}
         }
         self.seen += values.len();
         Ok(())
@@ -166,9 +169,10 @@ impl Fold {
 
     pub fn finish(self) -> Result<ScalarValue> {
         Ok(match self.state {
-            State::Picks(position, picks) => {
+            State::Picks(position, picks, of) => {
                 let between = |(at, &first)| percentile::between(first, picks.get(1).copied(), at);
-                ScalarValue::Float64(position.zip(picks.first()).map(between))
+                let float = vec![position.zip(picks.first()).map(between)];
+                ScalarValue::try_from_array(&percentile::of_floats(float.into(), &of)?, 0)?
             }
             State::Plain(mut plain) => plain.evaluate()?,
             State::Picker(picker) => picker.finish()?,

@@ -1,12 +1,13 @@
 //! `percentile_cont` and `median`, which interpolate in full precision. DataFusion's keep six
-//! digits, or the scale of a decimal.
+//! digits, or the scale of a decimal. A `percentile_disc` of values that have [ordinals] is found in the same way.
 
 mod narrowed;
+mod ordinals;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, ListArray};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue, internal_err, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
@@ -18,21 +19,35 @@ use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 
 use self::narrowed::Counted;
 pub use self::narrowed::{Bracket, Narrower, Samples};
+pub use self::ordinals::has_ordinals;
+pub(super) use self::ordinals::of_floats;
 use super::Kind;
 use super::accumulate::{Call, Groups, Single, Total};
-use crate::functions::check_fraction;
 use crate::functions::time::INTERVAL;
+use crate::functions::{check_fraction, discrete_rank};
 
-pub fn all() -> [Arc<AggregateUDF>; 2] {
-    [false, true].map(|is_median| {
-        let signature = Signature::user_defined(Volatility::Immutable);
-        Arc::new(AggregateUDF::new_from_impl(Percentile { is_median, signature }))
-    })
+/// `__percentile_disc(value, fraction, descends)`
+pub static DISCRETE: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(Form::Discrete));
+
+pub fn all() -> [Arc<AggregateUDF>; 3] {
+    [Form::Continuous, Form::Median, Form::Discrete].map(define)
+}
+
+fn define(form: Form) -> Arc<AggregateUDF> {
+    let signature = Signature::user_defined(Volatility::Immutable);
+    Arc::new(AggregateUDF::new_from_impl(Percentile { form, signature }))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Form {
+    Continuous,
+    Median,
+    Discrete,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Percentile {
-    is_median: bool,
+    form: Form,
     signature: Signature,
 }
 
@@ -43,12 +58,17 @@ pub struct Wanted {
     fraction: Option<u64>,
     pub descends: bool,
     distinct: bool,
+    is_discrete: bool,
 }
 
 impl Wanted {
     /// Where it lies among so many values in order, counting from 0.
     pub fn position(self, count: usize) -> Option<f64> {
-        Some(f64::from_bits(self.fraction?) * count.checked_sub(1)? as f64)
+        let (fraction, last) = (f64::from_bits(self.fraction?), count.checked_sub(1)?);
+        Some(match self.is_discrete {
+            true => (discrete_rank(fraction, count as i64) - 1) as f64,
+            false => fraction * last as f64,
+        })
     }
 }
 
@@ -77,23 +97,31 @@ impl Percentile {
     ) -> Result<Wanted> {
         let constant = arguments.get(1).and_then(|arg| arg.downcast_ref::<Literal>());
         let fraction = match constant.map(Literal::value) {
-            _ if self.is_median => Some(0.5),
+            _ if self.form == Form::Median => Some(0.5),
             Some(ScalarValue::Float64(fraction)) => fraction.map(check_fraction).transpose()?,
             _ => return plan_err!("a percentile must be a constant between 0 and 1"),
         };
-        let descends = order.first().is_some_and(|key| key.options.descending);
-        Ok(Wanted { fraction: fraction.map(f64::to_bits), descends, distinct })
+        let flag = arguments.get(2).and_then(|it| it.downcast_ref::<Literal>()).map(Literal::value);
+        let descends = order.first().is_some_and(|key| key.options.descending)
+            || flag == Some(&ScalarValue::Boolean(Some(true)));
+        let is_discrete = self.form == Form::Discrete;
+        Ok(Wanted { fraction: fraction.map(f64::to_bits), descends, distinct, is_discrete })
     }
 
     fn groups(&self, call: &AccumulatorArgs) -> Result<Groups<Values>> {
         let wanted = self.wanted(call.exprs, call.order_bys, call.is_distinct)?;
-        Ok(Groups::new(Kind::Percentile(wanted), &DataType::Float64, &DataType::Float64))
+        let own = if wanted.is_discrete { call.return_type() } else { &DataType::Float64 };
+        Ok(Groups::new(Kind::Percentile(wanted), own, own))
     }
 }
 
 impl AggregateUDFImpl for Percentile {
     fn name(&self) -> &str {
-        if self.is_median { "median" } else { "percentile_cont" }
+        match self.form {
+            Form::Continuous => "percentile_cont",
+            Form::Median => "median",
+            Form::Discrete => "__percentile_disc",
+        }
     }
 
     fn signature(&self) -> &Signature {
@@ -101,11 +129,19 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        if let ([DataType::Interval(_) | DataType::Duration(_), _], false) = (types, self.is_median)
-        {
-            return Ok(vec![INTERVAL, DataType::Float64]);
-        }
-        let count = if self.is_median { 1 } else { 2 };
+        let count = match (self.form, types) {
+            (Form::Discrete, [value, DataType::Float64, DataType::Boolean])
+                if has_ordinals(value) =>
+            {
+                return Ok(types.to_vec());
+            }
+            (Form::Discrete, _) => return plan_err!("{} is not for queries to call", self.name()),
+            (Form::Continuous, [DataType::Interval(_) | DataType::Duration(_), _]) => {
+                return Ok(vec![INTERVAL, DataType::Float64]);
+            }
+            (Form::Continuous, _) => 2,
+            (Form::Median, _) => 1,
+        };
         match types.len() == count && types.iter().all(|t| t.is_numeric() || t.is_null()) {
             true => Ok(vec![DataType::Float64; count]),
             false => plan_err!("no function matches the arguments of {}", self.name()),
@@ -117,7 +153,7 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn supports_within_group_clause(&self) -> bool {
-        !self.is_median
+        self.form == Form::Continuous
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
@@ -143,7 +179,7 @@ impl AggregateUDFImpl for Percentile {
 
 #[derive(Clone, Debug, Default)]
 struct Values {
-    /// In no order, and with one kind of NaN.
+    /// In no order.
     singles: Vec<f64>,
     counted: Option<Box<Counted>>,
 }
@@ -198,9 +234,9 @@ impl Total for Values {
         values: &[ArrayRef],
         rows: impl Iterator<Item = (usize, usize)>,
     ) -> Result<usize> {
-        let (values, mut allocated) = (values[0].as_primitive::<Float64Type>(), 0);
+        let (values, mut allocated) = (ordinals::as_floats(&values[0])?, 0);
         for (row, group) in rows {
-            let (value, total) = (one_nan(values.value(row)), &mut totals[group]);
+            let (value, total) = (values[row], &mut totals[group]);
             if !RETRACT {
                 allocated += total.push(value);
             } else if let Some(at) =
@@ -228,9 +264,8 @@ impl Total for Values {
         let Kind::Percentile(wanted) = call.kind else {
             return internal_err!("{:?} is no percentile", call.kind);
         };
-        Ok(Arc::new(
-            totals.iter_mut().map(|it| it.percentile(wanted)).collect::<Result<Float64Array>>()?,
-        ))
+        let floats = totals.iter_mut().map(|it| it.percentile(wanted));
+        of_floats(floats.collect::<Result<Float64Array>>()?, &call.output)
     }
 
     fn allocated_bytes(&self) -> usize {

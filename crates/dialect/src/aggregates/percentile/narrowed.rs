@@ -6,7 +6,7 @@
 //!   NULL | below | above | floor | ceiling | how many runs | value, times | value, times | ... | single values
 //! ```
 //!
-//! Values are ordered by [`f64::total_cmp`], and the one NaN is the greatest.
+//! Values are ordered by [`f64::total_cmp`].
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use datafusion::arrow::datatypes::{DataType, Field, Float64Type};
 use datafusion::common::{Result, internal_err};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
+use super::ordinals::{of_ordinal, ordinal};
 use super::{Values, Wanted, between, wanted_by};
 
 const HEADER_ITEMS: usize = 6;
@@ -28,7 +29,7 @@ const FEWEST_SAMPLES: f64 = 1024.0;
 
 /// The least and the greatest value that a percentile may have.
 pub type Bracket = [f64; 2];
-const EVERYTHING: Bracket = [f64::NEG_INFINITY, f64::NAN];
+const EVERYTHING: Bracket = [of_ordinal(i64::MIN), of_ordinal(i64::MAX)];
 
 /// The values that a state does not list one by one.
 #[derive(Clone, Debug)]
@@ -244,12 +245,6 @@ fn map_states(states: &ArrayRef, mut fill: impl FnMut(usize, &mut Values, &[f64]
     Values::as_states(all.iter())
 }
 
-/// Integers in the order of [`f64::total_cmp`].
-fn ordinal(value: f64) -> i64 {
-    let bits = value.to_bits() as i64;
-    bits ^ (((bits >> 63) as u64) >> 1) as i64
-}
-
 #[cfg(test)]
 mod tests {
     use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -288,8 +283,12 @@ mod tests {
             for (fraction, descends) in
                 [(0.0, false), (0.5, false), (0.99, true), (0.4, true), (1.0, false)]
             {
-                let wanted =
-                    Wanted { fraction: Some(f64::to_bits(fraction)), descends, distinct: false };
+                let wanted = Wanted {
+                    fraction: Some(f64::to_bits(fraction)),
+                    descends,
+                    distinct: false,
+                    is_discrete: false,
+                };
                 let mut states = states_of(&values);
                 let expected = merged(&states).0.percentile(wanted).unwrap().map(f64::to_bits);
                 for (rate, most_left) in [(0.125, 15_000), (0.25, 6000), (1.0, 4)] {
@@ -307,7 +306,12 @@ mod tests {
 
     #[test]
     fn states_of_different_brackets_merge_and_a_false_bracket_gives_an_error() {
-        let wanted = Wanted { fraction: Some(f64::to_bits(0.5)), descends: false, distinct: false };
+        let wanted = Wanted {
+            fraction: Some(f64::to_bits(0.5)),
+            descends: false,
+            distinct: false,
+            is_discrete: false,
+        };
         let states = states_of(&Vec::from_iter((0..21_001).map(|it| f64::from(it * 11 % 21_001))));
         let median = |brackets: [Option<Bracket>; 3]| {
             merged(&Narrower::keep(&states, |row| brackets[row])).0.percentile(wanted).ok()
