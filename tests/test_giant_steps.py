@@ -37,6 +37,44 @@ def test_narrowed_percentiles_are_exact(parcels, grouping):
     assert any(relays(parcels.client, it) >= 2 * RELAYS_OF_A_ROUND for it in results)
 
 
+@pytest.mark.parametrize("grouping", ["", "GROUP BY leg"])
+def test_narrowed_discrete_percentiles_are_exact(parcels, grouping):
+    """The bits of the greatest and least `bigint`s are those of a NaN."""
+    values = {
+        "9223372036854775807 - tick": 0.7,
+        "tick - 9223372036854775807 DESC": 1,
+        "DATE '2024-01-01' + weight": 0.5,
+        "TIMESTAMP '2024-01-01' + tick * INTERVAL '1 second'": 0,
+        "(weight * 0.25)::numeric(9, 2) DESC": 0.31,
+    }
+    calls = [f"percentile_disc({at}) WITHIN GROUP (ORDER BY {it})" for it, at in values.items()]
+    sql = f"SELECT {', '.join(calls)} FROM events {grouping}"
+    results = (parcels.check(sql, pivot_chaos=seed) for seed in range(1, 40))
+    assert any(relays(parcels.client, it) >= 2 * RELAYS_OF_A_ROUND for it in results)
+
+
+@pytest.mark.parametrize(("direction", "winner"), [("", "min"), ("DESC", "max")])
+def test_a_mode_is_found_from_the_counts_of_its_values(parcels, direction, winner):
+    counts = "SELECT parcel % 9000 g, weight, count(*) n FROM events WHERE weight < 0 GROUP BY 1, 2"
+    ranked = f"SELECT *, rank() OVER (PARTITION BY g ORDER BY n DESC) AS place FROM ({counts})"
+    mode = f"mode() WITHIN GROUP (ORDER BY weight {direction}) FILTER (WHERE weight < 0)"
+    sql = f"SELECT parcel % 9000, {mode} FROM events GROUP BY 1 HAVING min(weight) < 0"
+    expected = parcels.expect(
+        f"SELECT g, {winner}(weight) FROM ({ranked}) WHERE place = 1 GROUP BY 1"
+    )
+    expected.check(parcels.client.run(sql).rows)
+
+
+def test_a_hot_partition_of_a_top_n_is_reduced_where_it_lies(parcels):
+    """A fifth of the rows are too few for the scan's tasks to rank any."""
+    keys = "CASE WHEN id % 5 = 0 THEN 0 ELSE id END"
+    ranked = f"SELECT id, rank() OVER (PARTITION BY {keys} ORDER BY tick) AS place FROM events"
+    sql = f"SELECT count(*), sum(id * place) FROM ({ranked}) WHERE place <= 9"
+    plans = (parcels.client.run(f"EXPLAIN ANALYZE {sql}", pivot_chaos=it) for it in range(1, 30))
+    seed = next(at for at, it in enumerate(plans, 1) if str(it.rows).count("Shortlist") > 1)
+    parcels.check(sql, pivot_chaos=seed)
+
+
 def test_a_giant_group_among_small_ones_is_narrowed(parcels):
     rows = 6_000_000
     sql = f"""SELECT CASE WHEN n <= 1000 THEN n % 10 ELSE 10 END, median(n),

@@ -43,6 +43,8 @@ WINDOWS = [
         "ORDER BY tick, id ROWS BETWEEN 5 PRECEDING AND 2 FOLLOWING",
         "sum(weight), first_value(note)",
     ),
+    ("ORDER BY tick", "percent_rank(), cume_dist(), rank()"),
+    ("ORDER BY tick, id", "ntile(7), ntile(250000), lag(weight)"),
 ]
 
 
@@ -58,6 +60,14 @@ def test_a_giant_partition_is_divided(parcels, partition, order, calls):
     sql = window_query(f"{partition} {order}", calls)
     parcels.check(sql)
     assert "in ranges" in as_it_ran(parcels, sql)
+
+
+@pytest.mark.parametrize("partition", PARTITIONS)
+def test_the_totals_of_a_giant_partition_are_joined_to_its_rows(parcels, partition):
+    calls = "count(*), avg(weight), max(note), sum(tick * 0.25::float8) FILTER (WHERE leg = 1)"
+    sql = window_query(partition, calls).replace("id % 5 = 0", "id % 500 = 0")
+    parcels.check(sql)
+    assert "Join" in as_it_ran(parcels, sql)
 
 
 def test_ties_at_the_edges_of_ranges_give_each_row_one_successor(parcels):

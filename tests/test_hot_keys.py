@@ -44,3 +44,29 @@ def test_a_join_that_is_split_by_key_keeps_its_answer(parcels, join, on):
         for seed in range(1, 7)
     ]
     assert any("by key" in pivot.reason for run in runs for pivot in run.pivots("split_skew"))
+
+
+ASKED = "(SELECT * FROM events WHERE id % 3 = 0) a"
+CANDIDATES = "(SELECT * FROM events WHERE id % 4 = 0) b"
+NEAREST = [
+    f"""SELECT count(*), count(b.{own}), sum(hash_of) FROM {ASKED}
+    ASOF LEFT JOIN (SELECT parcel, leg, {own}, {number} AS hash_of FROM {CANDIDATES}) b
+    ON {keys} a.{own} {sign} b.{own}"""
+    for keys, own, number, sign in [
+        ("a.parcel = b.parcel AND", "tick", "tick % 97", ">="),
+        ("a.parcel = b.parcel AND a.leg = b.leg AND", "tick", "tick % 89", "<"),
+        ("a.parcel = b.parcel AND", "note", "length(note)", ">"),
+        ("", "id", "id % 97", "<="),
+    ]
+] + [
+    f"""SELECT count(*), sum(id) FROM {ASKED} WHERE id < 30000 AND {test} (SELECT 1 FROM {CANDIDATES}
+    WHERE a.parcel IS NOT DISTINCT FROM b.parcel AND b.tick {sign} a.tick
+      AND b.id < 60000 AND b.tick BETWEEN 9000 AND 30000)"""
+    for test, sign in [("EXISTS", "<"), ("NOT EXISTS", ">=")]
+]
+
+
+@pytest.mark.parametrize("sql", NEAREST)
+def test_a_key_that_is_hot_on_both_sides_is_cut_into_ranges(parcels, sql):
+    runs = (parcels.check(sql, broadcast_limit="1kB", pivot_chaos=seed) for seed in range(1, 30))
+    assert any("into ranges" in it.reason for run in runs for it in run.pivots("split_skew"))

@@ -84,7 +84,7 @@ def test_a_stuck_parcel_changes_the_algorithm(tight):
     "rest",
     [
         "LEFT JOIN scans b ON b.t < a.t AND b.t >= a.t - 1",
-        "ASOF LEFT JOIN scans b ON b.t < a.t",
+        "ASOF LEFT JOIN scans b ON b.t <= a.t - 1",
     ],
 )
 def test_a_search_without_keys_spills(tight, rest):

@@ -14,8 +14,6 @@ use super::packer::Packer;
 type Result<T> = std::result::Result<T, ArrowError>;
 
 const MAX_SAMPLES: usize = 64;
-/// A sample is only the start of a long key. Any bytes divide the keys as well as a key does.
-const SAMPLE_BYTES: usize = 1 << 10;
 /// The samples of all runs are not reserved, so neighbours are merged when there are so many.
 const MOST_HELD_SAMPLES: usize = 64 * MAX_SAMPLES;
 /// Its multiples have fractions that are spread evenly, however many are taken.
@@ -113,7 +111,8 @@ impl Samples {
             };
             self.keys = self.keys.as_chunks().0.iter().map(merged).collect();
         }
-        self.keys.push((SortBoundary(key[..key.len().min(SAMPLE_BYTES)].to_vec()), stands_for));
+        let start = &key[..key.len().min(SortBoundary::SAMPLE_BYTES)];
+        self.keys.push((SortBoundary(start.to_vec()), stands_for));
     }
 
     /// The keys of evenly spaced rows of the whole output, in order.

@@ -352,9 +352,7 @@ impl Compiler<'_> {
                 BuildSide::Own(select(program, side, &join.build.columns)?)
             }
             None => {
-                let buckets = &self.task.slice.buckets;
-                let blocks: Vec<_> =
-                    join.build.side.iter().filter_map(|it| it.within(buckets)).collect();
+                let blocks = self.task.slice.part_of(&join.build.side);
                 let shuffled = &self.progress.shuffled;
                 let side = self.task_env.read(&blocks, &join.build.columns, shuffled)?;
                 BuildSide::Own(side.into_plan())

@@ -97,6 +97,11 @@ impl Costs {
         self.capacity.slots.max(1) as usize
     }
 
+    pub fn memory_of_a_slot(&self) -> f64 {
+        let Capacity { worker_memory, workers, .. } = self.capacity;
+        worker_memory.0 as f64 * f64::from(workers) / self.slots() as f64
+    }
+
     /// The most tasks that `work` is worth, given that each may land on a worker of its own. Once it
     /// is worth every worker, further tasks enlist nobody, and the bound soon falls away.
     pub fn widest(&self, work: f64) -> usize {

@@ -99,8 +99,8 @@ impl Planner {
         let title = match &self.estimates.exchange(id).layout {
             Layout::Result => "Result".to_owned(),
             Layout::Hashed(by) if !by.is_empty() => format!("Exchange {id} by {}", self.names(by)),
-            Layout::Sorted(_) if self.estimates.exchange(id).window_ranges.len() > 1 => {
-                format!("Exchange {id}, sorted for a window in ranges")
+            Layout::Sorted(_) if self.estimates.exchange(id).key_ranges.len() > 1 => {
+                format!("Exchange {id}, sorted and cut in ranges")
             }
             Layout::Sorted(_) => format!("Exchange {id}, sorted"),
             _ => format!("Exchange {id}"),

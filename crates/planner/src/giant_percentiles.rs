@@ -109,7 +109,7 @@ impl Planner {
         let hot = self.estimates.hot_buckets(parts).into_values().map(|size| size.bytes.0 as f64);
         let largest = hot.fold(bytes / groups as f64, f64::max);
         let keeps_others_waiting = largest >= (SMALLEST_GIANT.0 as f64).max(2.0 * bytes / slots);
-        if !keeps_others_waiting && largest < self.memory_of_a_slot() / GROUPS_IN_MEMORY {
+        if !keeps_others_waiting && largest < self.costs.memory_of_a_slot() / GROUPS_IN_MEMORY {
             return Vec::new();
         }
         let (mut values, mut rates, most) =
@@ -122,13 +122,8 @@ impl Planner {
         rates
     }
 
-    fn memory_of_a_slot(&self) -> f64 {
-        let capacity = &self.costs.capacity;
-        capacity.worker_memory.0 as f64 * f64::from(capacity.workers) / self.costs.slots() as f64
-    }
-
     fn most_samples(&self) -> f64 {
-        MOST_SAMPLES.min(self.memory_of_a_slot() / SAMPLES_IN_MEMORY / VALUE_BYTES)
+        MOST_SAMPLES.min(self.costs.memory_of_a_slot() / SAMPLES_IN_MEMORY / VALUE_BYTES)
     }
 
     fn slices_where_held(&self, parts: &[Blocks]) -> Vec<PlannedSlice> {

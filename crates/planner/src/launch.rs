@@ -12,6 +12,7 @@ mod demand;
 mod grouping_sets;
 mod in_place;
 mod multiway;
+mod ranges;
 mod step;
 
 use std::mem::take;
@@ -28,13 +29,13 @@ use crate::estimates::Estimates;
 use crate::forecast::{Flow, Forecast};
 use crate::in_place::{BuildTables, Fetches, TableRead};
 use crate::later_rounds::awaits_later_rounds;
-use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
 use crate::slicing::{Cutter, Portion, Slicer, room_for_slices};
 use crate::stage::{Launched, Stage, StageScan};
 use crate::translate::comes_sorted;
+use crate::{legality, nearest};
 
 /// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
 const FEW_EDGES: f64 = 50_000.0;
@@ -83,6 +84,7 @@ impl Planner {
 
     /// Launches what `plan` waits for, and returns the pipelines through it that could start now.
     fn prepare(&mut self, plan: &mut Plan, demand: Demand<'_>) -> Vec<Pipeline> {
+        self.reduce_hot_groups(plan, demand.needed);
         self.divide_window(plan, demand.needed);
         match plan {
             Plan::Source(source) if source.stage.is_none() => {
@@ -141,6 +143,9 @@ impl Planner {
             }
             Plan::Join(join) if join.strategy == Strategy::InPlace => {
                 return self.prepare_in_place(plan, demand);
+            }
+            Plan::Join(join) if join.role == Role::Ranged => {
+                return self.prepare_in_ranges(join, demand);
             }
             Plan::Join(_) => return self.prepare_join(plan, demand),
             Plan::Filling(filling) => self.fill(filling, demand.held_back),
@@ -467,6 +472,7 @@ impl Planner {
         let mut forecast = Forecast::new(rows);
         forecast.extend([], uncut_rows);
         forecast.joins_all_rows = fragment.joins_all_rows();
+        nearest::give_build_ranges(&mut stage, pipeline, &self.estimates);
         if fragment.lookup().is_none() && !self.narrow_percentiles(&mut stage, pipeline) {
             self.relay_window_edges(&mut stage, &pipeline.source);
             self.relay_sorted(&mut stage, pipeline);

@@ -6,7 +6,7 @@
 //! | whole buckets of both sides  | decided in the task  | decided in the task           |
 //! | some probe rows, all matches | decided in the task  | only with marks, decided last |
 //!
-//! No task ever sees only a part of a probe row's matches, so there is no third line.
+//! No task ever sees only a part of a probe row's matches, unless that has the one that [matters](crate::nearest).
 
 use pivotwell_protocol::{
     ColumnId, Error, ExprId, Fragment, JoinKey, JoinKind, Operator, Piece, Result, Selection, Side,
@@ -220,8 +220,15 @@ pub fn check(fragment: &Fragment, cut: Cut, estimates: &Estimates) -> Result<()>
                 let is_shuffle = join.strategy() == Strategy::Shuffle;
                 let sees_all = is_shuffle && matches!(cut, Cut::Buckets | Cut::Whole);
                 let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
-                let finds_matches =
-                    !is_shuffle || !matches!(cut, Cut::Anywhere | Cut::Keys | Cut::Rows);
+                let finds_matches = match cut {
+                    _ if !is_shuffle => true,
+                    Cut::Anywhere | Cut::Rows => false,
+                    Cut::Keys => {
+                        std::ptr::eq(step, &fragment.steps[0])
+                            && join.residual.iter().any(|&it| estimates.expr(it).nearest.is_some())
+                    }
+                    Cut::Buckets | Cut::HotBuckets | Cut::Whole => true,
+                };
                 let mut residual = join.residual.iter().map(|&expr| estimates.expr(expr));
                 let needs_all_matches = residual.any(|it| it.volatile || it.keeps_first_match);
                 finds_matches

@@ -110,6 +110,8 @@ pub enum Role {
     Cold,
     /// The hot buckets of a join whose skew was split. Several tasks may share one bucket.
     Hot,
+    /// Such buckets, of which both sides are [sorted and cut into ranges](crate::nearest).
+    Ranged,
 }
 
 /// What has been tried. It is what keeps pivots from repeating.

@@ -94,6 +94,7 @@ pub enum Relation {
         input: Box<Relation>,
         window: Window,
         by_round: Option<RoundOrder>,
+        totals: Option<Box<PartitionTotals>>,
     },
     Unnest {
         input: Box<Relation>,
@@ -147,6 +148,18 @@ pub struct RoundOrder {
     pub number: ColumnId,
     /// If it reads later rows: a predicate over its results that is true where none of them is missing.
     pub has_later_rows: Option<ExprId>,
+}
+
+/// Another way to compute a window whose calls need to know of the whole partition, such as
+/// `sum(x) OVER ()` and `ntile`. Each row is joined to the totals of its partition first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionTotals {
+    /// Its keys are ids of their own for the window's partition, in the same order.
+    pub aggregate: Aggregate,
+    /// The calls that are left for a window, which can be divided.
+    pub rest: Option<Window>,
+    /// The results that are computed from both.
+    pub results: Vec<(ColumnId, Value)>,
 }
 
 /// All but `Inner` and `Full` preserve the left input.
@@ -209,10 +222,22 @@ pub struct Expr {
     pub is_searchable: bool,
     /// Of a left join's residual: it is the order in which each left row keeps only its first match.
     pub keeps_first_match: bool,
+    /// Of a join's only test of a pair, if that is an inequality and only the nearest row that meets it
+    /// matters, as in `ASOF JOIN` and `EXISTS`.
+    pub nearest: Option<Nearest>,
     /// Of a scan's filter: it is true only where this column has a value in this span.
     pub confines: Option<(ColumnId, Span)>,
     /// Of an aggregate's call, if it can take rows that have [weights](pivotwell_protocol::Weighting).
     pub call: Option<CallTraits>,
+}
+
+/// Two columns of the same type. A `candidate` can match only if it does not come after what is `asked`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Nearest {
+    /// Of the preserved side.
+    pub asked: ColumnId,
+    pub candidate: ColumnId,
+    pub descending: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

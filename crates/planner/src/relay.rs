@@ -89,6 +89,10 @@ impl Planner {
         let Origin::Sealed { parts, .. } = &pipeline.source.origin else {
             return self.relay_shuffle(stage, None, forced);
         };
+        // A relay of a build side would not keep it sorted.
+        if stage.slices.iter().any(|it| it.slice.build_keys.is_some()) {
+            return;
+        }
         let calls_all = match pipeline.cut {
             Cut::Buckets => true,
             // A relay would need second copies of what a lone such slice does not.
@@ -210,7 +214,7 @@ pub fn whole(exchange: ExchangeId, outputs: Range<usize>) -> Blocks {
 pub fn slice_of(blocks: Vec<Blocks>, buckets: BucketRange) -> PlannedSlice {
     let pieces = blocks.into_iter().map(Piece::Blocks).collect();
     PlannedSlice {
-        slice: Slice { pieces, buckets },
+        slice: Slice::new(pieces, buckets),
         positions: Default::default(),
         near: None,
         rows: 1.0,

@@ -110,7 +110,7 @@ impl Portion {
     pub fn planned(&self) -> PlannedSlice {
         let pieces = self.blocks.iter().cloned().map(Piece::Blocks).collect();
         PlannedSlice {
-            slice: Slice { pieces, buckets: self.buckets.clone() },
+            slice: Slice::new(pieces, self.buckets.clone()),
             positions: self.read.clone(),
             near: self.near,
             rows: self.rows - self.skipped.len() as f64,

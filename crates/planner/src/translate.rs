@@ -87,13 +87,15 @@ impl Translator<'_> {
                     aggregate.calls.iter().any(|it| self.estimates.expr(it.call).volatile);
                 aggregated(self.plan(*input), aggregate)
             }
-            Relation::Window { input, mut window, by_round } => {
+            Relation::Window { input, mut window, by_round, totals } => {
                 let id = window.calls.first().map(|call| call.0);
                 self.estimates.windows_by_round.extend(id.zip(by_round));
                 // More rounds can be added only to the input of a window that is in one piece.
                 window.division.take_if(|_| by_round.is_some());
                 // Users count on the order that a window over all rows leaves. Only the result keeps that of ranges.
                 window.division.take_if(|_| self.is_order_seen && window.partition.is_empty());
+                let totals = totals.filter(|_| !self.is_order_seen || !window.partition.is_empty());
+                self.estimates.window_totals.extend(id.zip(totals.map(|it| *it)));
                 self.is_order_seen |= window.division.is_none()
                     && window.calls.iter().any(|call| self.estimates.expr(call.1).volatile);
                 let mut input = self.plan(*input);
@@ -312,7 +314,7 @@ pub fn deduplicated(input: Plan, columns: &[ColumnId]) -> Plan {
     aggregated(input, Aggregate { keys: columns.to_vec(), sets: None, calls: Vec::new() })
 }
 
-fn aggregated(input: Plan, aggregate: Aggregate) -> Plan {
+pub fn aggregated(input: Plan, aggregate: Aggregate) -> Plan {
     input.apply(Operator::PartialAggregate(aggregate.clone())).apply_after(
         Layout::Hashed(aggregate.group().to_vec()),
         Operator::FinalAggregate(aggregate),

@@ -98,7 +98,7 @@ impl LookupPart {
             }
         }
         let pieces = task.slice.pieces[self.pieces.clone()].to_vec();
-        let slice = Slice { pieces, buckets: task.slice.buckets.clone() };
+        let slice = Slice::new(pieces, task.slice.buckets.clone());
         Task { fragment: fragment.into(), slice, ..task.clone() }
     }
 }

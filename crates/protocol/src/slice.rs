@@ -14,6 +14,23 @@ pub struct Slice {
     pub pieces: Vec<Piece>,
     /// The buckets that this slice reads from each partitioned build side.
     pub buckets: BucketRange,
+    /// Set if the build side is sorted: the range of it that this slice reads.
+    pub build_keys: Option<Box<Selection>>,
+}
+
+impl Slice {
+    pub fn new(pieces: Vec<Piece>, buckets: BucketRange) -> Self {
+        Self { pieces, buckets, build_keys: None }
+    }
+
+    /// What it reads of a partitioned build `side`.
+    pub fn part_of(&self, side: &[Blocks]) -> Vec<Blocks> {
+        let part = |blocks: &Blocks| match &self.build_keys {
+            Some(keys) => Some(Blocks { selection: (**keys).clone(), ..blocks.clone() }),
+            None => blocks.within(&self.buckets),
+        };
+        side.iter().filter_map(part).collect()
+    }
 }
 
 /// A short scan of far files is cut into about so many tasks a slot, and so many may wait for their
@@ -142,6 +159,11 @@ impl Selection {
 /// A sort key, or the start of one, in Arrow's row format, in which byte order is sort order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SortBoundary(pub Vec<u8>);
+
+impl SortBoundary {
+    /// A sample is only the start of a long key. Any bytes divide the keys as well as a key does.
+    pub const SAMPLE_BYTES: usize = 1 << 10;
+}
 
 #[cfg(test)]
 mod tests {

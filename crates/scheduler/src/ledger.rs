@@ -656,8 +656,7 @@ mod tests {
         let source = Source::Exchange { columns: vec![] };
         let selection = Selection::Buckets(ALL_BUCKETS);
         let blocks = Blocks { exchange: ExchangeId(id), outputs: 0..1, selection };
-        let slice =
-            pivotwell_protocol::Slice { pieces: vec![Piece::Blocks(blocks)], buckets: ALL_BUCKETS };
+        let slice = pivotwell_protocol::Slice::new(vec![Piece::Blocks(blocks)], ALL_BUCKETS);
         Stage {
             build_tables: Default::default(),
             id: StageId(id),

@@ -156,6 +156,9 @@ impl Witness {
         if pivot.reason.ends_with("split by key") {
             coverage.note("skew was split by key");
         }
+        if pivot.reason.ends_with("split into ranges") {
+            coverage.note("skew was split into ranges");
+        }
         if pivot.slices_kept > 0 {
             coverage.note(format!("{} kept committed slices", pivot.kind));
         }

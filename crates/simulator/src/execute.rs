@@ -252,7 +252,10 @@ impl Execution<'_> {
     ) -> Result<Vec<Row>, Failure> {
         let (buckets, whole) = (self.task.slice.buckets.clone(), join.build.broadcast.is_some());
         let wanted = |blocks: &&Blocks| whole || blocks.within(&buckets).is_some();
-        let side: Vec<_> = join.build.side.iter().filter(wanted).cloned().collect();
+        let side: Vec<_> = match self.task.slice.build_keys {
+            Some(_) if !whole => self.task.slice.part_of(&join.build.side),
+            _ => join.build.side.iter().filter(wanted).cloned().collect(),
+        };
         let build = self.read_where(&side, &join.build.columns, |stored, row| {
             whole || buckets.has_hash(stored.hash(row))
         })?;

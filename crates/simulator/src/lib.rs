@@ -285,3 +285,12 @@ pub fn simulate_fan_out(seed: u64) -> Result<Coverage, String> {
     let played = world::World::new(scenario, random).run();
     played.map_err(|broken| format!("with joins that fan out, seed {seed}: {broken}"))
 }
+
+/// As [`simulate`], with a join of which each row needs only its nearest match.
+pub fn simulate_nearest(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let mut scenario = world::Scenario::random(&mut random);
+    scenario.cases = vec![queries::Builder::nearest_case(&mut random)];
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with nearest matches, seed {seed}: {broken}"))
+}

@@ -3,6 +3,7 @@
 mod fan_out;
 mod hazards;
 mod late_columns;
+mod nearest;
 mod ordered_tables;
 mod own_keys;
 

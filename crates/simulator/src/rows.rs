@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pivotwell_planner::query::Query;
+use pivotwell_planner::query::{Nearest, Query};
 use pivotwell_protocol::{
     Aggregate, ColumnId, ExprId, JoinKey, JoinKind, Side, SortKey, Value, Weighting,
 };
@@ -37,7 +37,13 @@ fn evaluate(query: &Query, expr: ExprId, row: &Row) -> Option<i64> {
 }
 
 pub fn passes(query: &Query, predicates: &[ExprId], row: &Row) -> bool {
-    predicates.iter().all(|&expr| evaluate(query, expr, row).is_some_and(|value| value % 4 != 0))
+    predicates.iter().all(|&expr| match query.exprs[expr.index()].nearest {
+        Some(Nearest { asked, candidate, descending }) => {
+            let pair = row[&candidate].zip(row[&asked]);
+            pair.is_some_and(|(own, asked)| if descending { own >= asked } else { own < asked })
+        }
+        None => evaluate(query, expr, row).is_some_and(|value| value % 4 != 0),
+    })
 }
 
 pub fn is_drawn(query: &Query, expr: ExprId) -> bool {
@@ -108,9 +114,10 @@ fn group(
 }
 
 pub fn sort_key(row: &Row, keys: &[SortKey]) -> Vec<u8> {
-    keys.iter()
-        .flat_map(|key| row[&key.column].map_or(0, |value| value as u64 + 1).to_be_bytes())
-        .collect()
+    let place = |key: &SortKey| {
+        row[&key.column].map_or(0, |it| if key.descending { !(it as u64) } else { it as u64 + 1 })
+    };
+    keys.iter().flat_map(|key| place(key).to_be_bytes()).collect()
 }
 
 pub struct Joined {

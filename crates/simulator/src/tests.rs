@@ -1,6 +1,7 @@
 mod fan_out;
 mod in_place;
 mod late_columns;
+mod nearest;
 mod own_keys;
 mod parking;
 mod relays;

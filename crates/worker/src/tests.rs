@@ -104,7 +104,7 @@ impl Coordinator {
             stage: StageId(0),
             attempt: AttemptId(attempt),
             fragment: Arc::new(fragment),
-            slice: Slice { pieces, buckets: ALL_BUCKETS },
+            slice: Slice::new(pieces, ALL_BUCKETS),
         }));
     }
 

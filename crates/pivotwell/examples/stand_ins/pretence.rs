@@ -18,7 +18,7 @@ use pivotwell_executor::program::{Program, Table};
 use pivotwell_protocol::{
     ALL_BUCKETS, AttemptId, Blocks, BucketRange, Bytes, ColumnId, Counts, ExchangeId, ExprId,
     Failure, FileRows, Finished, Join, JoinCounts, Layout, Lookup, Manifest, Operator, Piece, Rows,
-    Scan, Selection, Sink, Source, Span, Step, Task, Value,
+    Scan, Selection, Sink, Source, Span, Step, Task, TopN, Value,
 };
 
 use crate::flow::{Column, Flow, USUAL_SELECTIVITY, share_below};
@@ -32,7 +32,7 @@ const TO_SHUFFLE: f64 = 40.0;
 const TO_START: Duration = Duration::from_micros(500);
 /// A filter is judged by at least so many thin rows around a task's.
 const FEWEST_THIN_ROWS: usize = 128;
-/// A filter that no thin row passes is taken to find so many rows in the whole table.
+/// A filter that hardly any thin row passes is taken to find so many rows in the whole table.
 const ROWS_OF_A_RARE_VALUE: f64 = 20.0;
 /// A task of fewer rows has been narrowed by its filters' bounds, and finds a row on one page.
 const NARROWED_ROWS: f64 = 600_000.0;
@@ -125,7 +125,8 @@ impl PretendedQuery {
         let middle = (way.start.midpoint(way.end) * all as f64) as usize;
         let near = passing.slice(middle.saturating_sub(length / 2).min(all - length), length);
         let share = near.count_set_bits() as f64 / length.max(1) as f64;
-        share.max(ROWS_OF_A_RARE_VALUE / (table.rows as f64).max(1000.0))
+        let is_rare = share == 0.0 && passing.set_indices().nth(FEWEST_THIN_ROWS).is_none();
+        if is_rare { ROWS_OF_A_RARE_VALUE / (table.rows as f64).max(1000.0) } else { share }
     }
 
     fn filter(&self, scan: &Scan, table: &FullTable) -> Result<BooleanBuffer> {
@@ -300,6 +301,12 @@ impl Pretending<'_> {
                 flow.rows = flow.rows.min(*most as f64);
             }
             Operator::HotKeyFilter(filter) => flow.rows *= filter.selectivity,
+            Operator::TopN(TopN { partition, .. }) if let [key] = partition[..] => {
+                self.nanoseconds += flow.rows * TO_GROUP;
+                let hot = flow.columns.get_mut(&key).map(|it| std::mem::take(&mut it.hot));
+                flow.rows *=
+                    1.0 - hot.iter().flat_map(|it| it.iter()).map(|it| it.1).sum::<f64>().min(1.0);
+            }
             Operator::Divert(diversion) => {
                 let share = if task.own_keys.is_empty() { 1.0 } else { 0.001 };
                 self.write(&Flow { rows: flow.rows * share, ..flow.clone() }, &diversion.sink);

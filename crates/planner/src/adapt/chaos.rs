@@ -4,7 +4,7 @@
 //! bounds, as when the counts call for it.
 
 use pivotwell_protocol::{
-    ColumnId, JoinId, JoinStrategy, PivotKind, Settings, Side, StageId, Strategy,
+    ColumnId, ExchangeId, JoinId, JoinStrategy, PivotKind, Settings, Side, StageId, Strategy,
 };
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -53,6 +53,8 @@ enum Question {
     Pauses,
     Levels,
     Bypasses,
+    CutsInRanges,
+    Reduces,
 }
 
 impl Chaos {
@@ -98,6 +100,16 @@ impl Chaos {
     /// Whether a join's hot buckets are split by key, however little their other keys cost.
     pub fn splits_by_key(&self, join: JoinId) -> bool {
         self.draws(Question::SplitsByKey, join.0, 0.6)
+    }
+
+    /// Whether a join's hot buckets are sorted and cut into ranges, however few rows they have.
+    pub fn cuts_in_ranges(&self, join: JoinId) -> bool {
+        self.draws(Question::CutsInRanges, join.0, 0.7)
+    }
+
+    /// Whether the hot groups of an exchange are reduced once more, however few rows they have.
+    pub fn reduces(&self, exchange: ExchangeId) -> bool {
+        self.draws(Question::Reduces, exchange.0, 0.15)
     }
 
     /// Whether the planner has no fuel, so that other events come between all parts of its work.

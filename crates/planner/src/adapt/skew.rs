@@ -3,26 +3,34 @@
 //! Rows match only within a bucket, so a join of any kind is the union of its joins over disjoint
 //! sets of buckets. The hot ones become a join of their own, whose larger side is divided among
 //! tasks and whose smaller side each task reads whole. In a large cluster that is too much to read, and
-//! they are split [by key](by_key).
+//! they are split [by key](by_key). If both sides are large and only the nearest match counts, both are cut
+//! [into ranges](crate::nearest).
 
 mod by_key;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use pivotwell_protocol::{BUCKETS, Blocks, Bytes, PivotKind, Rows, Side, Size};
 
 use super::{Pivot, Site, Situation};
 use crate::checkpoint::Trigger;
-use crate::cost::SMALLEST_TASK;
+use crate::cost::{RESTART, SMALLEST_TASK};
 use crate::estimates::{Estimates, buckets_besides, in_buckets, restricted, selected_buckets};
-use crate::legality;
 use crate::plan::{Join, Plan, Role};
+use crate::{legality, nearest};
 
 /// A bucket is hot if it alone would keep a slot busy for this share of the whole stage.
 const SHARE_OF_THE_STAGE: f64 = 0.5;
 const LEAST_HOT_WORK: f64 = 4.0 * SMALLEST_TASK;
 /// So few are all split, if their join has been seen to fan out.
 const FEW_BUCKETS: usize = 8;
+/// Nanoseconds for a task to fetch and index a build row, and to search for as many probe rows.
+const WORK_OF_A_CANDIDATE: f64 = 200.0;
+/// The same for a row of either side that is sorted and written again first.
+const WORK_IN_RANGES: f64 = 300.0;
+/// An index that is searched takes about so many bytes for each unit of its rows' [`work`].
+const INDEX_BYTES_FOR_WORK: f64 = 4.0;
 
 struct Bucket {
     number: u16,
@@ -34,6 +42,7 @@ struct Bucket {
     flips: bool,
     /// Set if only these keys are to be divided.
     keys: Option<by_key::HotKeys>,
+    in_ranges: bool,
 }
 
 pub fn split_skew(
@@ -41,7 +50,7 @@ pub fn split_skew(
     &Site { join, starts, .. }: &Site<'_>,
 ) -> Option<Pivot> {
     let estimates = situation.estimates;
-    if !legality::may_replicate_build(join, estimates) {
+    if !legality::may_replicate_build(join, estimates) && !is_flipped_lookup(join, estimates) {
         return None;
     }
     let (probe, build) =
@@ -58,8 +67,15 @@ pub fn split_skew(
     };
     hot.truncate(hot.iter().take_while(|bucket| bucket.work > too_much).count().max(forced));
     by_key::choose(situation, join, &mut hot, too_much);
+    if nearest::layouts(join, estimates).is_some() {
+        hot.iter_mut().for_each(|bucket| weigh_ranges(situation, join, bucket, too_much));
+    }
     let hottest = hot.first()?;
-    let how = if hottest.keys.is_some() { " by key" } else { "" };
+    let how = match hottest {
+        Bucket { in_ranges: true, .. } => " into ranges",
+        Bucket { keys: Some(_), .. } => " by key",
+        _ => "",
+    };
 
     let size = hottest.probe + hottest.build;
     let even = |all: u64| all / u64::from(BUCKETS);
@@ -75,6 +91,27 @@ pub fn split_skew(
     };
     let parts = divided(join, hot, &probe, &build, estimates);
     Some(Pivot::new(PivotKind::SplitSkew, join, trigger, parts))
+}
+
+/// Whether the join keeps each build row's first match. Its hot buckets change sides again to be divided.
+fn is_flipped_lookup(join: &Join, estimates: &Estimates) -> bool {
+    join.kind.preserves(Side::Build)
+        && legality::keeps_first_match(join, estimates)
+        && legality::may_flip(join, estimates)
+}
+
+/// Has `bucket` cut into ranges, if each of its tasks would otherwise index too many candidates.
+fn weigh_ranges(situation: &Situation<'_>, join: &Join, bucket: &mut Bucket, too_much: f64) {
+    let flips = join.kind.preserves(Side::Build);
+    let candidates = if flips { bucket.probe } else { bucket.build };
+    let rows = (bucket.probe + bucket.build).rows.0 as f64;
+    let in_ranges = rows * WORK_IN_RANGES / situation.costs.slots() as f64 + 2.0 * RESTART;
+    let spills = work(candidates) * INDEX_BYTES_FOR_WORK > situation.costs.memory_of_a_slot();
+    let pays = spills || candidates.rows.0 as f64 * WORK_OF_A_CANDIDATE > in_ranges.max(too_much);
+    let is_forced = situation.chaos.is_some_and(|chaos| chaos.cuts_in_ranges(join.id));
+    if bucket.multiplies && pays || is_forced && bucket.keys.is_none() {
+        (bucket.in_ranges, bucket.flips, bucket.keys) = (true, flips, None);
+    }
 }
 
 /// The buckets that stood out on either side, the most work first.
@@ -113,11 +150,14 @@ fn outstanding_buckets(
             // Marks would fix the place of a join that multiplies, which may yet need a better one.
             let stays = pairs > 0.0 && join.kind.preserves(Side::Probe);
             Bucket {
-                flips: legality::may_flip(join, estimates)
-                    && !legality::keeps_first_match(join, estimates)
-                    && !stays
-                    && work(build) > work(probe),
+                flips: match legality::keeps_first_match(join, estimates) {
+                    true => is_flipped_lookup(join, estimates),
+                    false => {
+                        legality::may_flip(join, estimates) && !stays && work(build) > work(probe)
+                    }
+                },
                 keys: None,
+                in_ranges: false,
                 number,
                 probe,
                 build,
@@ -156,19 +196,18 @@ fn divided(
         }
     };
     let mut parts = Vec::new();
-    for (flips, is_by_key) in [(false, true), (true, true), (false, false), (true, false)] {
-        let chosen = || hot.iter().filter(|it| (it.flips, it.keys.is_some()) == (flips, is_by_key));
+    let way = |it: &Bucket| (!it.in_ranges, it.keys.is_none(), it.flips);
+    let ways = BTreeSet::from_iter(hot.iter().map(way));
+    for own @ (is_hashed, is_by_bucket, flips) in ways {
+        let chosen = || hot.iter().filter(|it| way(it) == own);
         let buckets: Vec<_> = chosen().map(|bucket| bucket.number..bucket.number + 1).collect();
-        if buckets.is_empty() {
-            continue;
-        }
-        let mut part = part(Role::Hot, &buckets);
+        let mut part = part(if is_hashed { Role::Hot } else { Role::Ranged }, &buckets);
         if flips {
             part.flip();
         }
-        match is_by_key {
-            true => parts.extend(by_key::divided(part, chosen(), estimates)),
-            false => parts.push(part),
+        match is_by_bucket {
+            true => parts.push(part),
+            false => parts.extend(by_key::divided(part, chosen(), estimates)),
         }
     }
     let numbers: Vec<_> = hot.iter().map(|bucket| bucket.number).collect();
@@ -188,7 +227,9 @@ pub fn rejoined(plan: &Plan) -> Plan {
         if let Plan::Union(inputs) = plan { &inputs[..] } else { std::slice::from_ref(plan) };
     // Marks tie a part to the join that reads them, and so keep its siblings apart too. The parts of a
     // split by key share their buckets, so their sides cannot simply be added up.
-    let is_fixed = |part: &Join| part.marks.is_some() || part.history.is_split_by_key;
+    let is_fixed = |part: &Join| {
+        part.marks.is_some() || part.history.is_split_by_key || part.role == Role::Ranged
+    };
     let is_tied = |id| {
         branches.iter().any(|it| matches!(it, Plan::Join(part) if part.id == id && (is_fixed(part) || !it.stages().is_empty())))
     };

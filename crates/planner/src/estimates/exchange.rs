@@ -46,8 +46,8 @@ pub struct Exchange {
     pub hot_keys: BTreeMap<u64, Rows>,
     /// Sort keys, each with the number of rows that it stands for.
     pub samples: BTreeMap<SortBoundary, f64>,
-    /// Of the sorted input of a divided window: all of its ranges, which are about equally large.
-    pub window_ranges: Vec<Blocks>,
+    /// Of the sorted input of a divided window or join: all of its ranges, which are about equally large.
+    pub key_ranges: Vec<Blocks>,
     /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
     pub enough: Option<Rows>,
     /// The limit takes the first rows by this number of a recursion's round. So with enough rows no
@@ -105,7 +105,7 @@ impl Exchange {
             hot_buckets: BTreeMap::new(),
             hot_keys: BTreeMap::new(),
             samples: BTreeMap::new(),
-            window_ranges: Vec::new(),
+            key_ranges: Vec::new(),
             enough: None,
             by_round: None,
             leading: None,
@@ -224,7 +224,7 @@ impl Exchange {
 
     pub fn size_of(&self, blocks: &Blocks) -> Size {
         if let (Selection::Keys { .. }, ranges @ 1..) =
-            (&blocks.selection, self.window_ranges.len() as u64)
+            (&blocks.selection, self.key_ranges.len() as u64)
         {
             let Size { rows, bytes } = self.size;
             return Size {

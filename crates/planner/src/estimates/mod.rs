@@ -21,7 +21,7 @@ use pivotwell_protocol::{
 
 use crate::effort::Effort;
 use crate::plan::{Join, ScanId};
-use crate::query::{Column, Expr, Filing, RoundOrder, Table};
+use crate::query::{Column, Expr, Filing, PartitionTotals, RoundOrder, Table};
 
 /// A catalog whose row count is off by more than this is not believed about distinct values either.
 const DOUBT_FACTOR: f64 = 2.0;
@@ -39,6 +39,8 @@ pub struct Estimates {
     pub round_numbers: BTreeSet<ColumnId>,
     /// Each under the result of its first call.
     pub windows_by_round: BTreeMap<ColumnId, RoundOrder>,
+    /// The same, for a window that has another form for giant partitions.
+    pub window_totals: BTreeMap<ColumnId, PartitionTotals>,
     /// For the keys of a sort under a limit, whether every such sort has no ties.
     pub total_orders: BTreeMap<BTreeSet<ColumnId>, bool>,
     /// By [`TableId`].

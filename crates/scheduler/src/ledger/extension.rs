@@ -89,7 +89,7 @@ fn within(slice: &Slice, buckets: &BucketRange) -> Slice {
         Piece::Blocks(blocks) => blocks.within(buckets).map(Piece::Blocks),
         Piece::Rows(_) => None,
     });
-    Slice { pieces: pieces.collect(), buckets: buckets.clone() }
+    Slice::new(pieces.collect(), buckets.clone())
 }
 
 /// Replaces the item `at` this position, or adds it just beyond the end.

@@ -236,7 +236,7 @@ impl Ledger {
         let Some(copier) = self.stages.get_mut(&id) else { return };
         let outputs = position as u32..position as u32 + 1;
         let blocks = Blocks { exchange, outputs, selection: Selection::Buckets(ALL_BUCKETS) };
-        let input = Input { pieces: vec![Piece::Blocks(blocks)], buckets: ALL_BUCKETS };
+        let input = Input::new(vec![Piece::Blocks(blocks)], ALL_BUCKETS);
         copier.stage.slices.push(PlannedSlice {
             slice: input,
             positions: Default::default(),
@@ -416,7 +416,7 @@ mod tests {
             (ExchangeId(0), StageId(0), WorkerId(1), WorkerId(2));
         let sink = Sink::new(exchange, vec![], Layout::Result);
         let source = Source::Exchange { columns: vec![] };
-        let slice = Input { pieces: vec![], buckets: ALL_BUCKETS };
+        let slice = Input::new(vec![], ALL_BUCKETS);
         let mut ledger = Ledger::default();
         ledger.add_stage(Stage {
             build_tables: Default::default(),

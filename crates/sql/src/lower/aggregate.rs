@@ -80,7 +80,7 @@ impl Lowering {
         Ok(GroupingSets { nulled, outputs })
     }
 
-    fn call(&mut self, expr: &Expr) -> Result<AggregateCall> {
+    pub(super) fn call(&mut self, expr: &Expr) -> Result<AggregateCall> {
         let definitions = &mut self.definitions;
         let (call, input) = definitions.expr(expr)?;
         let physical = definitions.program.aggregate(call, &input)?.aggregate;

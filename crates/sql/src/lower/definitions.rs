@@ -196,6 +196,7 @@ impl Definitions {
             confines: None,
             call: None,
             is_searchable: false,
+            nearest: None,
             keeps_first_match: pivotwell_dialect::first_match_order(expr).is_some(),
             volatile: effects::is_volatile(expr, &schema),
             fallible: effects::is_fallible(expr, &schema)

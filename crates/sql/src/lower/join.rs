@@ -9,11 +9,12 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, Join, JoinType as Logical, Operator, binary_expr, ident,
 };
 use itertools::Itertools;
+use pivotwell_dialect::first_match_order;
 use pivotwell_executor::compile::searchable;
-use pivotwell_planner::query::{Equality, JoinType, Relation};
-use pivotwell_protocol::{ColumnId, Value};
+use pivotwell_planner::query::{Equality, JoinType, Nearest, Relation};
+use pivotwell_protocol::{ColumnId, ExprId, Value};
 
-use super::definitions::{Definitions, columns_of};
+use super::definitions::{Definitions, as_column, columns_of};
 use super::{Lowering, Node, project, resolve};
 use crate::selectivity::Profile;
 
@@ -48,6 +49,9 @@ impl Lowering {
             exprs[id.index()].is_searchable =
                 searchable(&[program.expr(*id)?], &probe, &build)?.is_some();
         }
+        if let Some((id, nearest)) = self.nearest(kind, &residual, &left.columns) {
+            self.definitions.exprs[id.index()].nearest = Some(nearest);
+        }
         for key in keys.iter().filter(|key| !key.null_safe) {
             if matches!(kind, JoinType::Inner | JoinType::Semi) {
                 self.drop_nulls(&mut left.relation, key.left)?;
@@ -58,6 +62,41 @@ impl Lowering {
         }
         let (left, right) = (Box::new(left.relation), Box::new(right.relation));
         Ok(Node { relation: Relation::Join { kind, left, right, keys, residual }, columns })
+    }
+
+    /// The inequality of a join in which each `left` row needs only the nearest row that meets it.
+    fn nearest(
+        &self,
+        kind: JoinType,
+        residual: &[ExprId],
+        left: &[ColumnId],
+    ) -> Option<(ExprId, Nearest)> {
+        let program = &self.definitions.program;
+        let order_in = |id: &ExprId| first_match_order(program.expr(*id).ok()?);
+        let test = *residual.iter().filter(|id| order_in(id).is_none()).exactly_one().ok()?;
+        let Expr::BinaryExpr(pair) = program.expr(test).ok()? else { return None };
+        let [lesser, greater] = match pair.op {
+            Operator::Lt | Operator::LtEq => [as_column(&pair.left)?, as_column(&pair.right)?],
+            Operator::Gt | Operator::GtEq => [as_column(&pair.right)?, as_column(&pair.left)?],
+            _ => return None,
+        };
+        let descending = left.contains(&lesser);
+        let (asked, candidate) = if descending { (lesser, greater) } else { (greater, lesser) };
+        let needs_no_other = match residual.iter().find_map(order_in) {
+            Some(order) => order
+                .first()
+                .is_some_and(|it| as_column(&it.expr) == Some(candidate) && it.asc == descending),
+            None => matches!(kind, JoinType::Semi | JoinType::Anti | JoinType::Mark(_)),
+        };
+        let own_type = program.data_type(asked).ok()?;
+        let sorts_as_it_compares = own_type == program.data_type(candidate).ok()?
+            && (own_type.is_integer()
+                || own_type.is_decimal()
+                || own_type.is_string()
+                || matches!(own_type, DataType::Date32 | DataType::Timestamp(..)));
+        let is_between_sides = left.contains(&asked) && !left.contains(&candidate);
+        (needs_no_other && sorts_as_it_compares && is_between_sides)
+            .then_some((test, Nearest { asked, candidate, descending }))
     }
 
     /// Has the scan of a key that is often NULL drop those rows, which the join would drop anyway.

@@ -4,6 +4,7 @@
 
 mod deep_offset;
 mod division;
+mod totals;
 
 use datafusion::common::{Result, internal_err};
 use datafusion::functions_window::lead_lag::lead_udwf;
@@ -78,7 +79,11 @@ impl Lowering {
             if ties_may_be_equal {
                 self.note_equal_ties(&window, &order, &read);
             }
-            relation = Relation::Window { input: Box::new(relation), window, by_round };
+            let totals = match by_round.is_none() && window.division.is_none() {
+                true => self.partition_totals(&window, &order)?.map(Box::new),
+                false => None,
+            };
+            relation = Relation::Window { input: Box::new(relation), window, by_round, totals };
         }
         Ok(Node { relation, columns })
     }

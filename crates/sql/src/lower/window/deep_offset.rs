@@ -59,7 +59,7 @@ impl Lowering {
         let predicate = self
             .definitions
             .predicate(number.clone().gt(lit(skip)).and(number.lt_eq(lit(last))))?;
-        let numbered = Box::new(Relation::Window { input, window, by_round: None });
+        let numbered = Box::new(Relation::Window { input, window, by_round: None, totals: None });
         Ok(page(Box::new(Relation::Filter { input: numbered, predicate }), 0))
     }
 }
