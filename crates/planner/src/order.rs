@@ -5,6 +5,7 @@
 
 mod cycles;
 mod filtering;
+mod grouping;
 mod in_place;
 mod sparing;
 
@@ -13,6 +14,8 @@ use std::collections::BTreeMap;
 use pivotwell_protocol::{JoinKey, JoinKind, Layout, Operator, Side, Strategy};
 
 pub use self::cycles::cyclic_core;
+use self::grouping::Grouping;
+pub use self::grouping::{PAIR, Reads, WEIGHTED_PAIR};
 use self::sparing::Inlet;
 use crate::cost::{self, Costs};
 use crate::estimate::Stored;
@@ -50,6 +53,7 @@ pub struct Search<'a> {
     cycle: Set,
     attached: Set,
     inlets: Vec<Inlet>,
+    grouping: Option<Grouping>,
 }
 
 /// Which pair of a graph that is too large to search is joined next. Neither is always the better.
@@ -75,6 +79,12 @@ struct Joined {
     /// The part of the cost that filters from above could still spare.
     sparable: f64,
     cost: f64,
+    /// Its rows, over those that it would have if nothing in it were grouped.
+    shrunk: f64,
+    /// Its rows are groups of what its top join yields.
+    is_grouped: bool,
+    /// Whether the probe and the build side of its top join are grouped.
+    groups: [bool; 2],
 }
 
 impl<'a> Search<'a> {
@@ -114,6 +124,7 @@ impl<'a> Search<'a> {
             cycle: if costs.adaptive { cyclic_core(graph) } else { 0 },
             attached,
             inlets: sparing::inlets(graph),
+            grouping: None,
         }
     }
 
@@ -218,7 +229,8 @@ impl<'a> Search<'a> {
         }
         let trees = [Greed::Work, Greed::Size].into_iter();
         let trees = trees.filter_map(|it| self.best_by(it, tree.clone(), parts.clone(), bias));
-        trees.map(|tree| (self.cost(&tree), tree)).min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
+        let rank = |tree: &Tree| self.rank(&self.evaluate(tree, self.graph.all(), true));
+        trees.map(|tree| (rank(&tree), tree)).min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
     }
 
     fn best_by(
@@ -249,13 +261,16 @@ impl<'a> Search<'a> {
             while left > 0 {
                 if let (Some((probe, _)), Some((build, _))) = (&best[left], &best[choice ^ left])
                     && best[choice].is_none_or(|known| {
-                        probe.cost + build.cost - self.spared(probe, build) < known.0.cost
+                        probe.cost + build.cost - self.spared(probe, build) < self.rank(&known.0)
                     })
                 {
                     let joined = self.join(&whole, probe, build).1;
-                    let cost = joined.cost * bias(probe.set, build.set);
-                    if cost < best[choice].map_or(f64::INFINITY, |known| known.0.cost) {
-                        best[choice] = Some((Joined { cost, ..joined }, left));
+                    let joined =
+                        Joined { cost: joined.cost * bias(probe.set, build.set), ..joined };
+                    if self.rank(&joined)
+                        < best[choice].map_or(f64::INFINITY, |it| self.rank(&it.0))
+                    {
+                        best[choice] = Some((joined, left));
                     }
                 }
                 left = (left - 1) & choice;
@@ -341,6 +356,9 @@ impl<'a> Search<'a> {
             ordered: if set.is_power_of_two() { set } else { 0 },
             sparable,
             cost: sparable,
+            shrunk: 1.0,
+            is_grouped: false,
+            groups: [false; 2],
         }
     }
 
@@ -358,7 +376,7 @@ impl<'a> Search<'a> {
     fn input(&self, side: &Joined, other: &Joined) -> cost::Input {
         let unwritten =
             cost::Input { rows: side.rows, width: side.width, ..cost::Input::default() };
-        if !side.set.is_power_of_two() {
+        if !side.set.is_power_of_two() || side.is_grouped {
             return unwritten;
         }
         let (Stored { share, is_broadcast, least_bytes, .. }, meets) =
@@ -374,6 +392,18 @@ impl<'a> Search<'a> {
 
     /// The better strategy for a join, and the join with the cost of all below it.
     fn join(&self, whole: &Joined, probe: &Joined, build: &Joined) -> (Strategy, Joined) {
+        match &self.grouping {
+            Some(grouping) => self.join_grouped(grouping, whole, [probe, build]),
+            None => self.join_as_they_are(whole, probe, build),
+        }
+    }
+
+    fn join_as_they_are(
+        &self,
+        whole: &Joined,
+        probe: &Joined,
+        build: &Joined,
+    ) -> (Strategy, Joined) {
         let is_flipped = probe.set.is_power_of_two() && probe.set & self.attached != 0;
         // A full join is a graph of its own, and keeps its build side either way round.
         let marked = is_flipped || self.graph.placed[0].join.kind == JoinKind::Full;
@@ -391,7 +421,7 @@ impl<'a> Search<'a> {
             None => {
                 let best = self.costs.best(probed, built, keyed, marked);
                 let alignment = || self.alignment(probe.ordered, build.set);
-                let in_place = build.set.is_power_of_two().then(|| {
+                let in_place = (build.set.is_power_of_two() && !build.is_grouped).then(|| {
                     self.costs.in_place([probed, built], whole.rows, marked, best.1, alignment)
                 });
                 in_place.flatten().map_or(best, |cost| (Strategy::InPlace, cost))
@@ -410,13 +440,36 @@ impl<'a> Search<'a> {
         let filtered =
             (strategy == Strategy::Shuffle).then(|| self.filtered_shuffle(whole, probe, build));
         let matching = filtered.flatten().map_or(matching, |cost| cost.min(matching));
-        let bounded = probe.references & build.set != 0 || build.references & probe.set != 0;
+        let bounded = probe.references & build.set != 0
+            || build.references & probe.set != 0
+            || probe.is_grouped
+            || build.is_grouped;
         let risk = if bounded { 0.0 } else { FAN_OUT_RISK };
         let spared = self.spared(probe, build);
         let own = matching + risk + pairs + cost::gather(whole.rows, whole.width);
         let cost = probe.cost + build.cost + own - spared;
         let sparable = probe.sparable + build.sparable - spared;
         (strategy, Joined { cost, sparable, ordered, ..*whole })
+    }
+
+    /// The join of `set` in the `plan` for `tree`.
+    pub fn join_in<'p>(&self, mut plan: &'p Plan, tree: &Tree, set: Set) -> Option<&'p Join> {
+        let mut own = self.graph.all();
+        loop {
+            match plan {
+                Plan::Apply(filter) => plan = &filter.input,
+                Plan::Join(join) if own == set => return Some(join),
+                Plan::Join(join) => {
+                    let &(probe, build) = tree.get(&own)?;
+                    (plan, own) = if within(set, probe) {
+                        (&join.probe, probe)
+                    } else {
+                        (&join.build, build)
+                    };
+                }
+                _ => return None,
+            }
+        }
     }
 
     /// The plan for `tree`. A join that is still between the same inputs keeps its id and history.

@@ -111,6 +111,7 @@ impl Planner {
         if !has_choices || !self.are_worth_sampling(&scans) {
             return;
         }
+        let may_fan_out = self.keys_that_may_fan_out();
         for scan in scans {
             let columns = scan.fields.iter().map(|field| field.1);
             let keys: Vec<_> = columns.filter(|column| join_keys.contains(column)).collect();
@@ -118,6 +119,7 @@ impl Planner {
                 keys.iter().all(|key| self.estimates.columns[key.index()].distinct.is_some());
             let known = self.estimates.scans[scan.id.0].exact
                 && analyzed
+                && !keys.iter().any(|key| may_fan_out.contains(key))
                 && !self.estimates.doubts(scan.table);
             if !known && !scan.rows.is_empty() {
                 self.launch_sample(scan, keys);
@@ -210,11 +212,16 @@ impl Planner {
             self.observe_spans(exchange);
         }
         let is_last = self.running_samples().all(|sample| sample.slices_left == 0);
-        if !is_trial && is_last && self.surprise.is_none() && self.has_open_cycle() {
-            let reason = "the samples show that keys repeat all round a cycle of joins".into();
-            let observed = self.estimates.size(passed.0 as f64, &columns);
-            self.surprise = Some(Trigger { reason, estimated: None, observed }.into());
+        if is_trial || !is_last || self.surprise.is_some() {
+            return;
         }
+        let reason = match self.has_open_cycle() {
+            true => "the samples show that keys repeat all round a cycle of joins",
+            false if self.sums_a_fan_out() => "the samples show that a join fans out",
+            false => return,
+        };
+        let observed = self.estimates.size(passed.0 as f64, &columns);
+        self.surprise = Some(Trigger { reason: reason.into(), estimated: None, observed }.into());
     }
 
     /// A column with no statistics is taken for a key, so only samples reveal such a cycle.

@@ -2,23 +2,26 @@
 //! never made. This file says when that pays, and [`rewrite`] how it is done.
 //!
 //! As a fixed rule it would slow most joins, so only counts choose it: the rows that a running join has
-//! made, or how often the keys of a sealed build side repeat. See journal/aggregate-early.md.
+//! made, how often the keys of a sealed build side repeat, or what [samples foretell](in_order). See journal/aggregate-early.md.
 
+mod in_order;
 mod rewrite;
+
+use std::collections::BTreeSet;
 
 use pivotwell_protocol::{PivotKind, Side, Size, StageId};
 
+pub use self::in_order::{fans_out as graph_fans_out, group_in_best_order};
 use self::rewrite::{Grouped, Rewrite};
 use super::runtime_filter::Narrowing;
 use super::{Pivot, Site, Situation};
 use crate::checkpoint::Trigger;
 use crate::cost::{RESTART, STORED_ROW};
-use crate::plan::{Join, Plan, other};
+use crate::graph::Graph;
+use crate::order::{PAIR, WEIGHTED_PAIR};
+use crate::plan::{Columns, Join, Plan, other};
 use crate::planner::Planner;
 
-/// Nanoseconds to make a pair and to add it up, and the same for a pair that has a weight.
-const PAIR: f64 = 8.0;
-const WEIGHTED_PAIR: f64 = 20.0;
 /// The new plan must cost less than this share of the pairs that are left.
 const WORTHWHILE: f64 = 0.5;
 /// A join fans out if it has made so many rows, and so many for each that it was given.
@@ -58,7 +61,7 @@ impl<'a> Summary<'a> {
 
 pub fn aggregate_early(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
     let join = site.join;
-    if !may_aggregate_early(situation, join, site.summary) || situation.chaos.is_some() {
+    if !may_group_a_side(situation, join, site.summary) || situation.chaos.is_some() {
         return None;
     }
     let Evidence { pairs, sides, trigger } =
@@ -81,14 +84,16 @@ pub fn aggregate_early(situation: &Situation<'_>, site: &Site<'_>) -> Option<Piv
     })
 }
 
-pub fn may_aggregate_early(
+pub fn may_aggregate_early(situation: &Situation<'_>, summary: Option<Summary<'_>>) -> bool {
+    summary.is_some() && situation.settings.adaptive && !situation.estimates.weights.is_empty()
+}
+
+pub fn may_group_a_side(
     situation: &Situation<'_>,
     join: &Join,
     summary: Option<Summary<'_>>,
 ) -> bool {
-    summary.is_some()
-        && situation.settings.adaptive
-        && !situation.estimates.weights.is_empty()
+    may_aggregate_early(situation, summary)
         && join.kind.yields_pairs()
         && situation.allowance.affords(join.account)
 }
@@ -106,10 +111,14 @@ pub fn at_any_cost(
 }
 
 fn pivot(join: &Join, summary: Summary<'_>, trigger: Trigger, plan: Plan) -> Pivot {
-    let keys = join.keys.iter().map(|key| (key.probe.min(key.build), key.probe.max(key.build)));
-    let narrowings = vec![Narrowing::Grouping { join: join.id, keys: keys.collect() }];
+    let narrowings = vec![grouping_of(join)];
     let pivot = Pivot::new(PivotKind::AggregateEarly, join, trigger, plan);
     Pivot { levels_above: summary.levels, narrowings, ..pivot }.paid_by(join)
+}
+
+fn grouping_of(join: &Join) -> Narrowing {
+    let keys = join.keys.iter().map(|key| (key.probe.min(key.build), key.probe.max(key.build)));
+    Narrowing::Grouping { join: join.id, keys: keys.collect() }
 }
 
 /// The pairs that the running stages of `join` are on course for, if they have shown it to fan out.
@@ -175,6 +184,49 @@ fn cost_after(situation: &Situation<'_>, grouped: &Grouped, pairs: f64) -> f64 {
 }
 
 impl Planner {
+    /// The join graphs whose rows are only added up.
+    fn summed_graphs(&self) -> Vec<Graph<'_>> {
+        let (situation, mut inside, mut graphs) = (self.situation(), BTreeSet::new(), Vec::new());
+        for place in
+            self.places().into_iter().filter(|it| may_aggregate_early(&situation, it.summary))
+        {
+            if !inside.contains(&place.join.id) && !self.estimates.effort.is_spent() {
+                let graph = Graph::new(place.join, &self.estimates);
+                inside.extend(graph.placed.iter().map(|it| it.join.id));
+                graphs.push(graph);
+            }
+        }
+        graphs
+    }
+
+    /// The columns on which such joins may fan out. No statistic tells whether the same values are frequent
+    /// in two of them, but samples do.
+    pub(crate) fn keys_that_may_fan_out(&self) -> Columns {
+        let mut keys = Columns::new();
+        for graph in self.summed_graphs() {
+            let fans_out = graph_fans_out(&graph);
+            let attached = graph
+                .inputs
+                .iter()
+                .flat_map(|it| &it.attachment)
+                .filter(|it| it.join.kind.yields_pairs());
+            let pairs = attached.flat_map(|it| &it.join.keys).map(|key| vec![key.probe, key.build]);
+            let classes = graph
+                .classes
+                .iter()
+                .map(|it| Vec::from_iter(it.members.iter().map(|it| it.column)));
+            for mut equal in classes.chain(pairs) {
+                equal.retain(|&column| !self.estimates.domain(column, 1.0).is_key());
+                keys.extend((equal.len() > 1 || fans_out).then_some(equal).into_iter().flatten());
+            }
+        }
+        keys.into_iter().map(|column| self.estimates.root(column)).collect()
+    }
+
+    pub(crate) fn sums_a_fan_out(&self) -> bool {
+        self.summed_graphs().iter().any(graph_fans_out)
+    }
+
     /// Says whether a join of the stage fans out, and has made twice the rows since that was last said.
     /// Its estimate may have been right, and then nothing else would have the plan looked at.
     pub(crate) fn watch_pairs(&mut self, id: StageId) -> bool {

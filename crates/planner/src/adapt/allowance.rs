@@ -56,6 +56,12 @@ impl Allowance {
         self.spent(account) < changes_earned(self.work)
     }
 
+    /// Whether each can pay as often as it is listed.
+    pub fn affords_all(&self, accounts: &[JoinId]) -> bool {
+        let times = |account| accounts.iter().filter(|&&it| it == account).count() as u32;
+        accounts.iter().all(|&it| self.spent(it) + times(it) <= changes_earned(self.work))
+    }
+
     pub fn has_swapped(&self, join: JoinId) -> bool {
         self.swapped.contains_key(&join)
     }

@@ -11,6 +11,7 @@ use crate::planner::{Command, Planner};
 
 /// A join as a pivot finds it.
 struct Before {
+    kind: PivotKind,
     join: JoinId,
     strategy: Strategy,
     slices_kept: u64,
@@ -32,9 +33,11 @@ impl Planner {
         }
         // A join that had finished is only in the replacement, if its work is given up.
         let joins = [old.joins(), pivot.replacement.joins()].concat();
-        let logged = pivot.logged.iter().filter_map(|&id| joins.iter().find(|join| join.id == id));
-        let logged: Vec<_> = logged.map(|join| self.before(join, pivot.kind)).collect();
-        if logged.len() < pivot.logged.len() {
+        let rows = pivot.reordered.iter().map(|&id| (id, PivotKind::ReorderJoins));
+        let rows = rows.chain(pivot.logged.iter().map(|&id| (id, pivot.kind)));
+        let before = |(id, kind)| Some(self.before(joins.iter().find(|join| join.id == id)?, kind));
+        let logged: Vec<_> = rows.clone().filter_map(before).collect();
+        if logged.len() < rows.count() {
             let message = format!("a {} names a join that the plan does not have", pivot.kind);
             self.commands.push(Command::Fail(Error::internal(message)));
         }
@@ -97,6 +100,7 @@ impl Planner {
             (written, remaining) = (written + build.0, remaining + build.1);
         }
         Before {
+            kind,
             join: join.id,
             strategy: join.strategy,
             slices_kept: (joined + written) as u64,
@@ -158,7 +162,7 @@ impl Planner {
         self.version.advance();
         let adaptation = Adaptation {
             version: self.version,
-            kind: pivot.kind,
+            kind: before.kind,
             join: Some(before.join),
             from: Some(before.strategy),
             to: Some(after.map_or(before.strategy, |join| join.strategy)),

@@ -218,7 +218,7 @@ impl Planner {
 
 fn choices(situation: &Situation<'_>, place: &Place<'_>) -> impl Iterator<Item = Choice> + use<> {
     let (join, mut choices) = (place.join, vec![Choice::Reorder]);
-    if aggregate_early::may_aggregate_early(situation, join, place.summary) {
+    if aggregate_early::may_group_a_side(situation, join, place.summary) {
         choices.extend([Side::Probe, Side::Build].map(Choice::AggregateEarly));
     }
     match join.strategy {

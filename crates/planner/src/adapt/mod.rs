@@ -57,6 +57,7 @@ type Rule = fn(&Situation<'_>, &Site<'_>) -> Option<Pivot>;
 const RULES: &[Rule] = &[
     prune::prune,
     in_place::must_shuffle,
+    aggregate_early::group_in_best_order,
     reorder::reorder,
     aggregate_early::aggregate_early,
     strategy::too_large_to_broadcast,
@@ -130,6 +131,8 @@ pub struct Pivot {
     pub levels_above: usize,
     /// The joins that get a row in the adaptation log.
     pub logged: Vec<JoinId>,
+    /// It also changes the order, which gets a row of its own under this join.
+    pub reordered: Option<JoinId>,
     /// The joins whose allowance it draws on.
     pub payers: Vec<JoinId>,
     /// Unsealed exchanges whose committed outputs the replacement does without.
@@ -152,6 +155,7 @@ impl Pivot {
             takes_filters: false,
             levels_above: 0,
             logged: vec![join.id],
+            reordered: None,
             payers: Vec::new(),
             gives_up: Vec::new(),
             narrowings: Vec::new(),

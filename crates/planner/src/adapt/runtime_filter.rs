@@ -464,6 +464,10 @@ impl Courier<'_> {
             let unchecked = (!skips).then(|| estimates.scan_rows(scan.id) * scan.share);
             let share = if skips { left } else { inside };
             self.narrowings.push(Narrowing::Rows { scan: scan.id, share, unchecked });
+            // The bounds of its files have counted that, and no sample will follow.
+            if left * self.situation.settings.divergence_threshold <= 1.0 {
+                self.narrowings.push(Narrowing::Order);
+            }
         } else {
             scan.spans.remove(&pair);
         }

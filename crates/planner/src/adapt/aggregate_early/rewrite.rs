@@ -60,6 +60,10 @@ pub(super) fn may_lie_between(plan: &Plan) -> bool {
     }
 }
 
+pub(super) fn has_join(plan: &Plan, id: JoinId) -> bool {
+    plan.any(&|node| matches!(node, Plan::Join(join) if join.id == id))
+}
+
 impl<'a> Rewrite<'a> {
     pub fn new(situation: &'a Situation<'a>, join: JoinId, side: Side) -> Self {
         Self { situation, join, side }
@@ -88,7 +92,7 @@ impl<'a> Rewrite<'a> {
     }
 
     fn has_join(&self, plan: &Plan) -> bool {
-        plan.any(&|node| matches!(node, Plan::Join(join) if join.id == self.join))
+        has_join(plan, self.join)
     }
 
     /// A plan that yields what `partial` makes of `input`.
