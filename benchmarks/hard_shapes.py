@@ -1,4 +1,4 @@
-"""Queries whose shape tempts an engine to make every pair, or to use one core, each beside a control.
+"""Queries that tempt an engine to make every pair, or to use one core, each beside a control.
 
     python -m benchmarks.hard_shapes --scale 10
     python -m benchmarks.hard_shapes hot_key --scale 4 --workers 160 --slots 1 --memory 192MiB
@@ -61,7 +61,8 @@ _STAR = """SELECT cu.segment, o.region, count(*), sum(p.amount), sum(r.price_per
     JOIN depots d ON d.depot_id = l.destination_depot_id
     JOIN depots at ON at.depot_id = c.depot_id JOIN vehicles v ON v.vehicle_id = c.vehicle_id
     JOIN depots h ON h.depot_id = v.home_depot_id JOIN carriers vc ON vc.carrier_id = v.carrier_id
-    JOIN carriers sc ON sc.carrier_id = s.carrier_id JOIN carriers lc ON lc.carrier_id = l.carrier_id
+    JOIN carriers sc ON sc.carrier_id = s.carrier_id
+    JOIN carriers lc ON lc.carrier_id = l.carrier_id
     WHERE coalesce(par.status, '') <> 'x' AND coalesce(k.kind, '') <> 'x'
       AND coalesce(g.kind, '') <> 'x' AND coalesce(cl.status, '') <> 'x'
       AND coalesce(ret.price, 0) >= 0

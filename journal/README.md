@@ -66,6 +66,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is an attempt ended, and not its worker?](enforced-budget.md) | By an allocator that refuses, and threads that can be given up. Workers restart later, in turn. |
 | [Which options for the allocator?](allocator.md) | Four arenas that keep pages for 60 s: half the page faults, for 15% more memory. |
 | [Which groups need no shuffle?](own-keys.md) | Those whose key only one slice can have. |
+| [How is a key divided that is hot on both sides?](hot-keys-in-ranges.md) | Both sides are sorted once, and a sampled row bounds each task's candidates. |
+| [What do random joins show?](generated-joins.md) | That an order for making all pairs is wrong once they are only added up. The search now weighs grouping. |
 | [How is a window's giant partition divided?](giant-windows.md) | By ranges of its order. |
 | [How narrow can a key be?](narrow-keys.md) | UUIDs are 16 bytes, and a few short words are digits. Other texts stay views. Half of the best engine's time is not in reach this way. |
 | [How are many short partitions evaluated?](batched-windows.md) | They are counted into place, and a batch of them is evaluated at once. |

@@ -59,7 +59,8 @@ NEAREST = [
         ("", "id", "id % 97", "<="),
     ]
 ] + [
-    f"""SELECT count(*), sum(id) FROM {ASKED} WHERE id < 30000 AND {test} (SELECT 1 FROM {CANDIDATES}
+    f"""SELECT count(*), sum(id) FROM {ASKED} WHERE id < 30000 AND {test} (
+    SELECT 1 FROM {CANDIDATES}
     WHERE a.parcel IS NOT DISTINCT FROM b.parcel AND b.tick {sign} a.tick
       AND b.id < 60000 AND b.tick BETWEEN 9000 AND 30000)"""
     for test, sign in [("EXISTS", "<"), ("NOT EXISTS", ">=")]

@@ -65,7 +65,7 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--joins", type=int, default=44)
     add("--only", nargs="+", type=int, metavar="NUMBER", help="run these of them")
-    add("--scales", nargs="+", type=float, default=[1, 4], help="millions of rows in the largest")
+    add("--scales", nargs="+", type=float, default=[3, 12], help="millions of rows in the largest")
     add("--lies", nargs="*", choices=LIES, default=["too_small", "too_large", "inverted"])
     add("--runs", type=int, default=3, help="of which the median counts")
     add("--limit", type=float, default=20, help="seconds that a run may take")

@@ -145,7 +145,8 @@ class Join:
         if sums:
             calls.append(f"sum({' * '.join((weights | sums).values())})::numeric(22, 2) AS s")
         calls += [f"max({greatest}) AS m"] if greatest else []
-        return f"SELECT {top.name}.{key}, {', '.join(calls)} FROM {items}{_where(conditions)} GROUP BY 1"
+        select = ", ".join([f"{top.name}.{key}", *calls])
+        return f"SELECT {select} FROM {items}{_where(conditions)} GROUP BY 1"
 
 
 def _edges(schema: Schema, table: int, fans_out: bool) -> list[tuple[str, int, str]]:

@@ -8,7 +8,7 @@ _ROWS = (40, 300, 2_000, 10_000, 30_000, 60_000, 120_000, 200_000, 350_000, 600_
 #: A table of up to so many rows is the same at every scale.
 _FIXED_ROWS = 2_000
 _REFERENCES = 3
-#: How often each of `{n}` keys is referred to. `{salt}` and the next two numbers are a column's own.
+#: How often each of `{n}` keys is referred to. A column owns `{salt}` and the next two numbers.
 _LAWS = (
     "even(i, {salt}, {n})",
     "even(i, {salt}, {n})",

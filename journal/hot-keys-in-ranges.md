@@ -1,0 +1,1 @@
+# How is a key divided that is hot on both sides?
