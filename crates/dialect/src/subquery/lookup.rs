@@ -55,7 +55,9 @@ impl Unnester {
         outer: &mut Outer,
         inner: &LogicalPlan,
     ) -> Result<Option<(Expr, Vec<Expr>)>> {
-        let Some((rows, order, values)) = without_select_list(inner)? else { return Ok(None) };
+        let Some(FirstRow { rows, order, values }) = without_select_list(inner)? else {
+            return Ok(None);
+        };
         let Some(first) = self.first_by(&outer.source, rows, order)? else { return Ok(None) };
         let read = columns(rows.schema()).into_iter().chain([lit(true)]).collect();
         let (first, mut read) = export(self, first, read)?;
@@ -116,10 +118,14 @@ impl Unnester {
     }
 }
 
-/// If `inner` is the first of some sorted rows: those rows, their order, and its columns in terms of them.
-fn without_select_list(
-    inner: &LogicalPlan,
-) -> Result<Option<(&LogicalPlan, Vec<SortExpr>, Vec<Expr>)>> {
+/// The first of some `rows` in an `order`, and a subquery's columns in terms of that row.
+struct FirstRow<'a> {
+    rows: &'a LogicalPlan,
+    order: Vec<SortExpr>,
+    values: Vec<Expr>,
+}
+
+fn without_select_list(inner: &LogicalPlan) -> Result<Option<FirstRow<'_>>> {
     /// Each list that is put into the one above can double its size.
     const MOST_LISTS: usize = 4;
     let (mut node, mut values, mut order) =
@@ -156,7 +162,7 @@ fn without_select_list(
     }
     let varies = |it: &Expr| is_outer(it) || it.is_volatile_node() || can_raise(it, node.schema());
     let is_sorted = !order.is_empty() && !order.iter().any(|key| contains(&key.expr, varies));
-    Ok(is_sorted.then_some((node, order, values)))
+    Ok(is_sorted.then_some(FirstRow { rows: node, order, values }))
 }
 
 fn is_one_row(limit: &Limit) -> Result<bool> {

@@ -306,6 +306,12 @@ impl Courier<'_> {
         taken
     }
 
+    /// Whether a scan that yields so many `rows` at most, in place of the `believed`, calls for another order.
+    fn is_far_below(&self, rows: f64, believed: f64) -> bool {
+        let least = FEWEST_ROWS_SCANNED * self.situation.costs.slots() as f64;
+        believed > least.max(rows * self.situation.settings.divergence_threshold)
+    }
+
     fn note_distortion(&mut self, offer: &Offer<'_>, distorts: bool) {
         let scans = || Narrowing::Distortion(self.situation.estimates.scans_in(offer.side));
         self.narrowings.extend(distorts.then(scans));
@@ -422,7 +428,7 @@ impl Courier<'_> {
         {
             return false;
         }
-        let id = self.next_broadcast.advance();
+        let (id, estimates) = (self.next_broadcast.advance(), self.situation.estimates);
         scan.runtime_filters.push(RuntimeFilter {
             id,
             column,
@@ -430,9 +436,13 @@ impl Courier<'_> {
             key: offer.key,
             rows: offer.rows,
         });
+        // The keys may lie where the files have next to none, which no count of values tells.
+        let most = estimates.sift(scan).len() as f64 / scan.rows.len().max(1) as f64 * scanned;
+        let is_refuted = !is_fetch && self.is_far_below(most, rows * expected);
+        self.narrowings.extend(is_refuted.then_some(Narrowing::Order));
         self.narrowings.push(Narrowing::Rows {
             scan: scan.id,
-            share: expected,
+            share: if is_refuted { most / rows } else { expected },
             unchecked: (!is_fetch).then_some(rows),
         });
         true
@@ -465,9 +475,8 @@ impl Courier<'_> {
             let share = if skips { left } else { inside };
             self.narrowings.push(Narrowing::Rows { scan: scan.id, share, unchecked });
             // The bounds of its files have counted that, and no sample will follow.
-            if left * self.situation.settings.divergence_threshold <= 1.0 {
-                self.narrowings.push(Narrowing::Order);
-            }
+            let is_refuted = self.is_far_below(left * before, before);
+            self.narrowings.extend(is_refuted.then_some(Narrowing::Order));
         } else {
             scan.spans.remove(&pair);
         }
