@@ -136,11 +136,14 @@ def test_an_aggregate_that_must_see_every_pair_stays(servers, sql):
     assert not any(run.pivots("aggregate_early") for run in runs)
 
 
-def test_repeated_keys_of_a_sealed_side_move_the_aggregate_before_any_pair_is_made(servers):
+@pytest.mark.parametrize(
+    ("sampling", "reason"), [("on", "the samples show"), ("off", "sealed at 300000 rows")]
+)
+def test_repeated_keys_move_the_aggregate_before_any_pair_is_made(servers, sampling, reason):
     client, _ = servers
-    run = client.run(CHASM, timeout_seconds=30)
+    run = client.run(CHASM, timeout_seconds=30, sampling=sampling)
     assert sorted(run.rows) == sorted(client.run(BY_HAND).rows)
-    assert "sealed at 300000 rows" in run.pivots("aggregate_early")[0].reason
+    assert reason in run.pivots("aggregate_early")[0].reason
 
 
 def test_one_busy_key_moves_it_once_its_pairs_are_counted(servers):

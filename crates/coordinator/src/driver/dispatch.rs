@@ -14,6 +14,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::Driver;
 
+#[allow(clippy::large_enum_variant, reason = "a box would cost each order an allocation")]
 pub enum Outgoing {
     Order(Order),
     Scan(Box<ScanTask>),
