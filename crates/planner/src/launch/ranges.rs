@@ -31,7 +31,7 @@ impl Planner {
         for (side, layout) in [Side::Probe, Side::Build].into_iter().zip(&layouts) {
             let needed = &self.estimates.needed_of(join, side, demand.needed);
             let demand = Demand { held_back: demand.held_back, ..Demand::of(needed) };
-            let storage = Storage { layout, strict: true, reader: None };
+            let storage = Storage { strict: true, ..Storage::new(layout) };
             is_sorted &= self.store(join.side_mut(side), storage, demand);
         }
         let (true, Some(build)) = (is_sorted, join.build.sealed_parts()) else { return Vec::new() };
