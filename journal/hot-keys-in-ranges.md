@@ -1,1 +1,28 @@
 # How is a key divided that is hot on both sides?
+
+**The problem.** Each shipment's latest earlier invoice of its customer: one customer has a third of both tables. Every task of that key sorted all of its invoices, so the key got about two tasks,
+whatever the cluster. Cut finer, it had cost more with each worker. Invoices that did not fit a task were searched in chunks, which is a product of the sides again.
+
+| Option | Verdict |
+|---|---|
+| Tiles: a part of the probe rows against a part of the build rows | Not built. Each probe row meets every part, and another step must pick the nearest. Work grows with the root of the tasks. |
+| Keep one build row for each value of the inequality | Not built. It would do for dates, and not for timestamps. |
+| A window over the union of both sides | Not built. It needs expressions that only lowering can define, and a carry that divided windows lack. |
+| Ranges, with a stage that hands each the last row of the one before | Not needed, because of the next. |
+| **Ranges that begin at a sampled build row** | Chosen. A sorted exchange already reports real keys. One that comes before a probe row either matches it or has an earlier key, so nothing before it can be nearest. |
+
+It serves a lookup and an `EXISTS` whose only test is one inequality of two columns of one type. A band, or an operand such as `t - 1`, has no bound in the sorted bytes, and is divided as before.
+Rows with one value of the inequality stay in one range, so two years of dates give a key at most 730 tasks. The build side is read without relays, which would not keep it sorted.
+
+A lookup whose sides had been swapped could not be split at all. Its hot buckets now change sides again.
+
+## What went wrong
+
+- A relay packed the sorted build side as if it had no order. The simulator and `pivot_chaos` both found that at once.
+- One test disagreed with DuckDB, on an `ASOF JOIN` with NULLs in its inequality. DuckDB's own correlated `max` gave our count.
+
+## Hot groups that were passed on
+
+A partial aggregate or a top-N rests when fewer than four rows in ten would go. A key with a fifth of the rows then reaches one task whole. So a bucket that would keep the last stage waiting
+takes the first step once more, where it lies: there the key has nearly all rows, and the step pays. Freight 28 was suspected of this in the rehearsal, wrongly. Its large customers have half of the rows,
+so its top-N never rests. The stand-ins had no top-N.
