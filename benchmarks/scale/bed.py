@@ -9,6 +9,7 @@ capacity, and strikes one worker a third of the way through.
 
 import argparse
 import contextlib
+import functools
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,10 @@ from harness.testbed import Shape, TestBed
 #: A sixth of a rented machine of one core, whose network uses that core.
 _SHAPE = Shape(workers=64, cores=0.15, mbit_per_second=150, memory="1GiB", nanoseconds_a_byte=4.2)
 _PAUSE_SECONDS = 5
+
+
+def _has_grown(file: Path, size: int) -> bool:
+    return file.stat().st_size > size
 
 
 @contextlib.contextmanager
@@ -56,7 +61,9 @@ def main() -> int:
     parser.add_argument("rest", nargs="+")
     options = parser.parse_args()
     shape = Shape.from_flags(options)
-    with tempfile.TemporaryDirectory() as folder, TestBed(Path(folder), shape) as bed:
+    with contextlib.ExitStack() as stack:
+        bed = TestBed(Path(stack.enter_context(tempfile.TemporaryDirectory())), shape)
+        stack.enter_context(bed)
         command = [sys.executable, "-m", "benchmarks.scale", "--out", str(options.out)]
         command += ["--workers", str(shape.workers), "--seed", str(shape.seed)]
         command += ["--coordinator-pid", str(bed.coordinator.pid)]
@@ -72,7 +79,7 @@ def main() -> int:
             step = f"peak_hour_with_faults={options.fault_seconds}"
             written = options.out.stat().st_size
             with subprocess.Popen([*command, step]) as traffic:
-                wait_until(lambda it=written: options.out.stat().st_size > it, "the step to begin")
+                wait_until(functools.partial(_has_grown, options.out, written), "the step to begin")
                 time.sleep(options.fault_seconds / 3)
                 with _struck(bed, bed.workers[number], fault):
                     failures += traffic.wait()
