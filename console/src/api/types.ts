@@ -56,6 +56,7 @@ export interface Forecast {
 export interface QueryDetail {
   query: Query;
   pivots: Pivot[];
+  warnings: string[];
   picture: Profile | null;
 }
 

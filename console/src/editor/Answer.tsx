@@ -6,7 +6,7 @@ import { useQueryDetail } from "../api/hooks";
 import type { Column, Row } from "../api/types";
 import { duration, plural } from "../format";
 import { Choice } from "../parts/Controls";
-import { ProblemNote } from "../parts/Notes";
+import { ProblemNote, Warnings } from "../parts/Notes";
 import { Plans } from "../plan/Plans";
 import { Cause, Progress, Waiting } from "../queries/Status";
 import { Statements, tally } from "./Statements";
@@ -46,6 +46,7 @@ export function Answer({ script }: { script: Script }) {
         )}
       </div>
       {script.problem && <ProblemNote problem={script.problem} />}
+      {detail && <Warnings warnings={detail.warnings} />}
       <Statements script={script} />
       {tab === "plan" && detail && <Plans key={script.query} detail={detail} />}
       {tab === "rows" && script.columns && !script.problem && (

@@ -14,6 +14,13 @@ export function ProblemNote({ problem }: { problem: Problem }) {
   );
 }
 
+export const Warnings = ({ warnings }: { warnings: string[] }) =>
+  warnings.map((message) => (
+    <div key={message} className="problem warning" role="status">
+      <strong>{message}</strong>
+    </div>
+  ));
+
 export function Empty({ title, children }: { title: string; children?: ReactNode }) {
   return (
     <div className="empty">

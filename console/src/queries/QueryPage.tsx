@@ -5,7 +5,7 @@ import type { Query } from "../api/types";
 import { addToDraft } from "../editor/draft";
 import { bytes, duration, exact, moment } from "../format";
 import { Figures } from "../parts/Controls";
-import { ProblemNote } from "../parts/Notes";
+import { ProblemNote, Warnings } from "../parts/Notes";
 import { SqlText } from "../parts/SqlText";
 import { Plans } from "../plan/Plans";
 import { Costs } from "./Costs";
@@ -23,6 +23,7 @@ export function QueryPage({ id }: { id: number }) {
       {query.error && (
         <ProblemNote problem={{ message: query.error, sqlstate: query.sqlstate ?? undefined }} />
       )}
+      <Warnings warnings={detail.warnings} />
       <div className="summary">
         <pre className="card">
           <SqlText sql={query.sql} />

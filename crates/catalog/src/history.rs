@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use chrono::{DateTime, Utc};
 use derive_more::{Display, FromStr};
+use pivotwell_protocol::repeats::Warning;
 use pivotwell_protocol::{
     Adaptation, Costs, Error, Identity, JoinId, Owner, PlanVersion, QueryId, Result, Rows, Size,
     Term, Totals,
@@ -287,6 +288,21 @@ impl Catalog {
                  ORDER BY query_id, position",
                 &values![ids.start, ids.end, limit],
                 read_adaptation,
+            )
+        })
+    }
+
+    /// The same of their warnings.
+    pub fn warnings(&self, ids: Range<u64>, limit: usize) -> Result<Vec<(QueryId, Warning)>> {
+        self.0.database.read(|db| {
+            db.map(
+                "SELECT query_id, kind, message FROM query_warnings
+                 WHERE query_id IN (
+                     SELECT DISTINCT query_id FROM query_warnings
+                     WHERE query_id >= $1 AND query_id < $2 ORDER BY query_id LIMIT $3)
+                 ORDER BY query_id, position",
+                &values![ids.start, ids.end, limit],
+                |row| Ok((row.get(0)?, Warning { kind: row.get(1)?, message: row.get(2)? })),
             )
         })
     }

@@ -39,6 +39,7 @@ pub enum QueryChange {
     },
     Queued(bool),
     Parked,
+    Warned(Vec<pivotwell_protocol::repeats::Warning>),
     Save(Save),
     /// What its latest profile adds up to. A query that another coordinator fails keeps these costs.
     Spent(Totals),
@@ -260,7 +261,7 @@ fn must_be_durable(pending: &Pending) -> bool {
         QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
         QueryChange::Begin { .. } | QueryChange::Queued(_) | QueryChange::Spent(_) => false,
         QueryChange::GoesOn | QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
-        QueryChange::Parked => false,
+        QueryChange::Parked | QueryChange::Warned(_) => false,
     }
 }
 
@@ -321,6 +322,8 @@ const UPDATE: &str = "UPDATE queries SET
 const PIVOT: &str = "INSERT INTO adaptations
     SELECT $1, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17 FROM queries
     WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
+const WARN: &str = "INSERT INTO query_warnings SELECT $1, $3, $4, $5 FROM queries
+    WHERE query_id = $1 AND epoch = $2 ON CONFLICT DO NOTHING";
 const PART: &str = "INSERT INTO journals
     SELECT $1, $3, $4, CASE WHEN may_lose_commits() THEN timeline() END FROM queries
     WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL ON CONFLICT DO NOTHING";
@@ -359,10 +362,10 @@ const RENEW: &str = "UPDATE coordinators SET renewed_at = now_micros()
 const UPDATES: [usize; 2] = [2, 5];
 
 /// None depends on the answer to another, so all can be sent at once.
-fn statements(batch: &[Pending]) -> [Runs; 9] {
-    let sql = [FAIL_OVER, BEGIN, UPDATE, PIVOT, PART, UPDATE, PUBLISH, FORGET, RENEW];
+fn statements(batch: &[Pending]) -> [Runs; 10] {
+    let sql = [FAIL_OVER, BEGIN, UPDATE, PIVOT, PART, UPDATE, PUBLISH, FORGET, RENEW, WARN];
     let mut statements = sql.map(|sql| (sql.to_owned(), Vec::new()));
-    let [journaled, begins, updates, pivots, parts, ends, published, ended, owners] =
+    let [journaled, begins, updates, pivots, parts, ends, published, ended, owners, warnings] =
         statements.each_mut().map(|it| &mut it.1);
     for pending @ Pending { term, change, at, .. } in batch {
         begins.extend(begin(pending).map(Vec::from));
@@ -375,6 +378,11 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
                 journaled.extend(journal.iter().map(|_| values![term.query].into()));
                 let rows = journal.iter().flat_map(|it| crate::journals::rows_of(it.0, &it.1));
                 parts.extend(rows.map(|it| values![term.query, term.epoch, it.0, it.1].into()));
+            }
+            QueryChange::Warned(new) => {
+                warnings.extend(new.iter().enumerate().map(|(at, it)| {
+                    values![term.query, term.epoch, at, it.kind, it.message].into()
+                }))
             }
             QueryChange::Published => published.push(values![term.query, term.epoch].into()),
             QueryChange::End { .. } => ended.push(values![term.query].into()),
@@ -393,7 +401,7 @@ fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
     let refused = |(_, pending): &(usize, &Pending)| match pending.change {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => false,
         QueryChange::End { .. } => ends.next() != Some(&1),
-        QueryChange::Uncommitted(_) | QueryChange::Spent(_) => false,
+        QueryChange::Uncommitted(_) | QueryChange::Spent(_) | QueryChange::Warned(_) => false,
         QueryChange::Queued(_)
         | QueryChange::Parked
         | QueryChange::Publishing
@@ -443,7 +451,9 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => {
             return None;
         }
-        QueryChange::Uncommitted(_) | QueryChange::Spent(_) => return None,
+        QueryChange::Uncommitted(_) | QueryChange::Spent(_) | QueryChange::Warned(_) => {
+            return None;
+        }
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
         QueryChange::Queued(false) | QueryChange::Publishing => {
             (Some(QueryState::Running), None, None, None)

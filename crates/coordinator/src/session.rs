@@ -81,7 +81,7 @@ use ddl::Ddl;
 pub use engine::Engine;
 pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
-pub use notices::{LatestQuery, Notices};
+pub use notices::{LatestQuery, Notices, Warnings};
 pub use outcome::{Done, Outcome, Release};
 pub use parameters::{Parameter, Value};
 pub use pivotwell_sql::tables::read_retention;

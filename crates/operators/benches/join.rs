@@ -121,6 +121,7 @@ impl Case {
             algorithm: Default::default(),
             build: Build::default(),
             marks: None,
+            measures: Vec::new(),
             output: output.map(|(_, column)| column).collect(),
         };
         let build = BuildSide::Own(build.clone());

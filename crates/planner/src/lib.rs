@@ -11,6 +11,7 @@ mod adapt;
 mod audit;
 mod checkpoint;
 mod cost;
+mod double_counting;
 mod effort;
 mod estimate;
 mod estimates;

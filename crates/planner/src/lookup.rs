@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use pivotwell_protocol::{
     ALL_BUCKETS, Blocks, BroadcastId, ColumnId, ExchangeId, Finished, Fragment, Layout,
-    LocatedKeys, Lookup, LookupLimits, LookupPart, Operator, Rows, RuntimeFilter, Selection,
-    Settings, Side, SingleTask, Sink, Span, StageId, Strategy, WantedKeys, WorkerId,
+    LocatedKeys, Lookup, LookupLimits, LookupPart, Operator, Rows, RuntimeFilter, Selection, Side,
+    SingleTask, Sink, Span, StageId, Strategy, WantedKeys, WorkerId,
 };
 use pivotwell_snapshot::Positions;
 
@@ -96,7 +96,7 @@ impl Planner {
         let is_wanted = |plan: &&Plan| {
             !self.writes_files()
                 && (self.is_lookup_forced()
-                    || self.settings == Settings::default() && self.names_keys(plan))
+                    || self.settings.are_ordinary() && self.names_keys(plan))
                 && plan.joins().len() < MOST_PARTS
         };
         Some((result, result.input.as_ref().filter(is_wanted)?))
@@ -147,7 +147,8 @@ impl Planner {
         stage.commit(0, &finished.counts);
         stage.running = false;
         self.estimates.exchange_mut(self.result).add(holder, &finished.outputs[0], false);
-        self.commands.push(Command::Finish);
+        let outcome = self.count_repeats(id, &finished.counts);
+        self.commands.push(outcome.map_or_else(Command::Fail, |()| Command::Finish));
     }
 
     /// The lookup has turned out large. The query starts in the ordinary way.

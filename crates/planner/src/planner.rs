@@ -12,6 +12,7 @@ use pivotwell_protocol::{
 use crate::adapt::{self, Allowance, Chaos, Gate, Review};
 use crate::checkpoint::{ROWS_TO_JUDGE, Surprise, Trigger};
 use crate::cost::{Capacity, Costs};
+use crate::double_counting::Sums;
 use crate::estimates::Estimates;
 use crate::legality;
 use crate::plan::{Columns, Filling, History, Join, Plan};
@@ -113,11 +114,13 @@ pub struct Planner {
     pub(crate) held: BTreeSet<BroadcastId>,
     pub(crate) next_join: JoinId,
     pub(crate) next_broadcast: BroadcastId,
+    pub(crate) sums: Sums,
 }
 
 impl Planner {
     /// Makes plan version 1, from the catalog alone.
     pub fn new(query: Query, settings: Settings, capacity: Capacity) -> Self {
+        let sums = Sums::of(&query, settings.double_counting);
         let mut estimates = Estimates::new(query.columns, query.exprs, query.tables);
         estimates.filing = query.filing;
         estimates.effort.open_account(capacity);
@@ -165,6 +168,7 @@ impl Planner {
             held: BTreeSet::new(),
             next_join,
             next_broadcast: BroadcastId::default(),
+            sums,
         };
         if planner.pauses_at_random() {
             planner.estimates.effort.pause_wherever_possible();
@@ -384,6 +388,10 @@ impl Planner {
         self.begin_event();
         if self.is_looking_up() {
             self.commit_lookup(id, holder, finished);
+            return self.answer();
+        }
+        if let Err(error) = self.count_repeats(id, &finished.counts) {
+            self.commands.push(Command::Fail(error));
             return self.answer();
         }
         let stage = &mut self.stages[id.index()];

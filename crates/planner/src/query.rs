@@ -229,6 +229,8 @@ pub struct Expr {
     pub confines: Option<(ColumnId, Span)>,
     /// Of an aggregate's call, if it can take rows that have [weights](pivotwell_protocol::Weighting).
     pub call: Option<CallTraits>,
+    /// Of a `sum` or an `avg`, unless a view hides rows: the columns of each term that it adds up.
+    pub terms: Vec<Vec<ColumnId>>,
 }
 
 /// Two columns of the same type. A `candidate` can match only if it does not come after what is `asked`.

@@ -356,6 +356,7 @@ pub struct Join {
     pub marks: Option<Marks>,
     /// Both sides have a column only if one side alone reaches the output: it is that side's.
     pub output: Vec<ColumnId>,
+    pub measures: Vec<crate::repeats::Measure>,
 }
 
 /// How a task finds a probe row's matches among the build rows of its key. All find the same ones.

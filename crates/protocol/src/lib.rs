@@ -17,6 +17,7 @@ mod narrowing;
 pub mod parking;
 mod precedence;
 pub mod profile;
+pub mod repeats;
 mod route;
 mod settings;
 mod sketch;

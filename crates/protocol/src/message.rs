@@ -341,6 +341,8 @@ pub struct JoinCounts {
     pub fetched: Rows,
     /// Not zero if the build side did not fit, and the task went on partitioned on disk.
     pub spilled: Bytes,
+    /// Of the probe side's rows, and of the build side's, if it has measures.
+    pub repeats: [crate::repeats::Repeats; 2],
 }
 
 impl JoinCounts {

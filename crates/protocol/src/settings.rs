@@ -4,6 +4,7 @@ use derive_more::{Display, FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::Bytes;
+use crate::repeats::DoubleCounting;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
@@ -40,6 +41,7 @@ pub struct Settings {
     /// take them in a small cluster. No gain over the planner's choice was measured
     /// (journal/packs-and-grids.md). Turn it on only to compare or to test.
     pub shuffle_route: ShuffleRoute,
+    pub double_counting: DoubleCounting,
 }
 
 impl Default for Settings {
@@ -55,7 +57,15 @@ impl Default for Settings {
             pivot_chaos: 0,
             single_task: SingleTask::Auto,
             shuffle_route: ShuffleRoute::Auto,
+            double_counting: DoubleCounting::Warn,
         }
+    }
+}
+
+impl Settings {
+    /// Whether the planner is left to choose as it would by default.
+    pub fn are_ordinary(&self) -> bool {
+        *self == Self { double_counting: self.double_counting, ..Self::default() }
     }
 }
 

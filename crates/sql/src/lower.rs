@@ -21,6 +21,7 @@ mod scan;
 mod sharing;
 mod snapshot;
 mod spans;
+mod terms;
 #[cfg(test)]
 pub(crate) mod testing;
 #[cfg(test)]
@@ -82,6 +83,7 @@ impl Lowered {
     /// which its user may change and not read.
     pub fn hide_rows_of(&mut self, table: &str) {
         self.program.set_hides_rows(true);
+        self.query.exprs.iter_mut().for_each(|it| it.terms.clear());
         self.outline = Some(format!(
             "Write: {table}\nThe plan, and its counts, would tell of rows that you may not read.\n"
         ));

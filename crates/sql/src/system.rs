@@ -143,6 +143,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
     let mut kinds = vec![
         ("queries", Kind::Queries, rows::queries(&[], &*live, None)?),
         ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
+        ("query_warnings", Kind::Warnings, rows::warnings(&[])?),
         ("workers", Kind::Workers, rows::workers(&[], false)?),
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
         ("users", Kind::Users, rows::users(&[])?),
@@ -171,6 +172,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
 enum Kind {
     Queries,
     Adaptations,
+    Warnings,
     Profile(ProfilePart),
     Workers,
     Coordinators,
@@ -245,7 +247,17 @@ impl SystemTable {
             }
             Kind::Adaptations => {
                 let filter = narrowed(reader()?);
-                tokio::task::spawn_blocking(move || read_adaptations(&catalog, filter))
+                tokio::task::spawn_blocking(move || {
+                    let read = |ids| catalog.adaptations(ids, QUERIES_A_BATCH);
+                    read_log(&catalog, filter, read, |it| it.query, rows::adaptations)
+                })
+            }
+            Kind::Warnings => {
+                let filter = narrowed(reader()?);
+                tokio::task::spawn_blocking(move || {
+                    let read = |ids| catalog.warnings(ids, QUERIES_A_BATCH);
+                    read_log(&catalog, filter, read, |it| it.0, rows::warnings)
+                })
             }
         };
         reading.await.map_err(Error::internal)?
@@ -268,21 +280,28 @@ fn read_queries(
     Ok(vec![rows::queries(&records, live, Some(reader))?])
 }
 
-fn read_adaptations(catalog: &Catalog, filter: QueryFilter) -> Result<Vec<RecordBatch>> {
+/// The first page that the reader may see, of a table that has some records for each query.
+fn read_log<T>(
+    catalog: &Catalog,
+    filter: QueryFilter,
+    read: impl Fn(std::ops::Range<u64>) -> Result<Vec<T>>,
+    query_of: fn(&T) -> QueryId,
+    rows: fn(&[T]) -> Result<RecordBatch>,
+) -> Result<Vec<RecordBatch>> {
     let mut ids = filter.ids;
     loop {
-        let mut records = catalog.adaptations(ids.clone(), QUERIES_A_BATCH)?;
+        let mut records = read(ids.clone())?;
         let Some(last) = records.last() else { return Ok(Vec::new()) };
-        let read = ids.start..last.query.0 + 1;
+        let read = ids.start..query_of(last).0 + 1;
         ids.start = read.end;
         if let Some(user) = filter.user.clone() {
             let own = QueryFilter { ids: read, user: Some(user), ..Default::default() };
             let mut own = catalog.queries(&own, u32::MAX as usize)?;
             own.retain(|query| !query.concealed);
-            records.retain(|record| own.binary_search_by_key(&record.query, |it| it.id).is_ok());
+            records.retain(|it| own.binary_search_by_key(&query_of(it), |it| it.id).is_ok());
         }
         if !records.is_empty() {
-            return Ok(vec![rows::adaptations(&records)?]);
+            return Ok(vec![rows(&records)?]);
         }
     }
 }

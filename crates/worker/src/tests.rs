@@ -186,6 +186,7 @@ fn broadcast_join(bytes: Bytes) -> Fragment {
             broadcast: Some(BroadcastId(0)),
         },
         marks: None,
+        measures: Vec::new(),
         output: vec![PROBE],
     };
     series(PROBE, vec![Step::Join(join)], Layout::Result)

@@ -322,6 +322,16 @@ impl Actor {
                 if let Some(client) = self.clients.remove(&query) {
                     let is_own = !outcome.as_ref().is_err_and(Error::is_taken_over);
                     let epoch = is_own.then_some(client.owned.term.epoch);
+                    let warnings = planner.warnings();
+                    if outcome.is_ok() && !warnings.is_empty() {
+                        client
+                            .owned
+                            .warnings
+                            .get()
+                            .inspect(|it| it.lock().extend(warnings.clone()));
+                        let change = QueryChange::Warned(warnings);
+                        self.driver.catalog.record(client.owned.term, change, drop);
+                    }
                     let ended = self.driver.profile_cache.add(query, epoch, planner, trace);
                     client.owned.final_totals.get_or_init(|| totals);
                     *client.owned.published.totals.lock() = None;

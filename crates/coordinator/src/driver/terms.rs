@@ -42,6 +42,8 @@ pub struct Owned {
     pub is_tied: AtomicBool,
     pub journal: DeferredJournal,
     pub parking: Mutex<Parking>,
+    /// Its session's, which takes them to the client.
+    pub warnings: std::sync::OnceLock<crate::session::Warnings>,
     pub stopped: StopReason,
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
     pub cancelled: CancellationToken,
@@ -126,6 +128,7 @@ impl Terms {
             is_tied: AtomicBool::new(term == Term::first(term.query)),
             journal: DeferredJournal::default(),
             parking: Mutex::default(),
+            warnings: Default::default(),
             stopped,
             cancelled,
         });

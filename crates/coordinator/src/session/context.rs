@@ -132,7 +132,7 @@ impl Context<'_> {
         if !self.identity.admin {
             record.owned.parking.lock().terms.budget.overrun = Overrun::Fails;
         }
-        self.latest_query.set(record.id);
+        self.latest_query.follow(&record.owned);
         self.activity.note_query(record.id);
         // From the record's beginning on, the driver tells files that were given up from lost ones.
         if let Err(error) = self.check_writes_open().await {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pivotwell_protocol::forecast::Forecast;
+use pivotwell_protocol::repeats::Warning;
 use pivotwell_protocol::{Error, QueryId, SqlState};
 use tokio::time::Instant;
 
@@ -21,7 +22,10 @@ const VERY_LONG: f64 = 30.0;
 
 /// The last query that a statement has sent to the cluster. Clones share it.
 #[derive(Clone, Default)]
-pub struct LatestQuery(Arc<Mutex<Option<Told>>>);
+pub struct LatestQuery(Arc<Mutex<Option<Told>>>, Warnings);
+
+/// Those of a session's queries that its client has not been given.
+pub type Warnings = Arc<Mutex<Vec<Warning>>>;
 
 /// What its client has heard of a query.
 struct Told {
@@ -43,12 +47,25 @@ impl LatestQuery {
         self.0.lock().as_ref().map(|it| it.query)
     }
 
+    pub fn take_warnings(&self) -> Vec<Error> {
+        self.1.lock().drain(..).map(|it| it.to_notice()).collect()
+    }
+
+    pub fn follow(&self, owned: &crate::driver::Owned) {
+        owned.warnings.get_or_init(|| self.1.clone());
+        self.set(owned.term.query);
+    }
+
     pub fn set(&self, query: QueryId) {
         *self.0.lock() = Some(Told { query, growth: None, parking: None });
     }
 }
 
 impl Session {
+    pub fn take_warnings(&self) -> Vec<Error> {
+        self.latest_query.take_warnings()
+    }
+
     pub fn notices(&self) -> Notices {
         Notices {
             engine: self.engine.clone(),

@@ -15,7 +15,6 @@ use chrono::DateTime;
 use datafusion::execution::cache::lru_queue::LruQueue;
 use parking_lot::Mutex;
 use pivotwell_dialect::StartTimes;
-use pivotwell_protocol::Settings;
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::remote::TableServer;
 
@@ -101,7 +100,7 @@ impl PlanCache {
         let Inputs { statement, parameters, viewer } = inputs;
         let mode = viewer.variables.plan_cache;
         // Whoever changes a setting wants to see what the planner makes of this very query.
-        let is_ordinary = mode.or(viewer.variables.settings == Settings::default())
+        let is_ordinary = mode.or(viewer.variables.settings.are_ordinary())
             && statement.command == Command::Query(Place::Cluster)
             && !is_repeatable
             && !statement.may_act;

@@ -63,6 +63,7 @@ impl Session {
         self.latest_query.set(query);
         let (schema, source, record) = match taken {
             Some((running, record)) => {
+                self.latest_query.follow(&record.owned);
                 (running.schema().clone(), Source::Cluster(Box::new(running)), Some(record))
             }
             None => {

@@ -218,6 +218,12 @@ const VARIABLES: &[Variable] = &[
         |all| all.settings.single_task.to_string(),
     ),
     typed(
+        "pivotwell.double_counting",
+        "warn, error or off",
+        |all, text| text.parse().ok().map(|to| all.settings.double_counting = to),
+        |all| all.settings.double_counting.to_string(),
+    ),
+    typed(
         "pivotwell.plan_cache",
         "auto, on or off",
         |all, text| text.parse().ok().map(|to| all.plan_cache = to),

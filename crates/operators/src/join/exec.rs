@@ -51,6 +51,7 @@ pub struct JoinCounters {
     pub(super) tested: AtomicU64,
     pub(super) searched: AtomicU64,
     pub(super) spilled: AtomicU64,
+    pub(super) repeats: parking_lot::Mutex<[pivotwell_protocol::repeats::Repeats; 2]>,
     /// The scans of a join in place add the rows that they read.
     pub fetched: Arc<AtomicU64>,
 }
@@ -70,6 +71,7 @@ impl JoinCounters {
             searched: Rows(self.searched.load(Relaxed)),
             fetched: Rows(self.fetched.load(Relaxed)),
             spilled: Bytes(self.spilled.load(Relaxed)),
+            repeats: *self.repeats.lock(),
         }
     }
 }

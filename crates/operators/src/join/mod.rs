@@ -32,6 +32,7 @@ mod output;
 pub(crate) mod packing;
 mod pass;
 mod picker;
+mod repeats;
 mod run;
 mod search;
 mod shape;

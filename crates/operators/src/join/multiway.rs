@@ -31,6 +31,7 @@ use super::JoinCounters;
 use super::batches::{Coalescer, MAX_BATCH_BYTES, batch_memory};
 use super::candidates::Pairs;
 use super::pass::{Chunk, Pass, Step};
+use super::repeats::Watcher;
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::pace::Pace;
 
@@ -83,6 +84,7 @@ impl Exec for MultiwayExec {
             input: Some(self.input.execute(0, context)?),
             passes: Vec::new(),
             waiting: BTreeMap::new(),
+            watchers: BTreeMap::new(),
             pace: Pace::new(),
         };
         let next =
@@ -102,6 +104,8 @@ struct Router {
     passes: Vec<Active>,
     /// Short batches, by the joins that their rows have been through.
     waiting: BTreeMap<Members, Coalescer>,
+    /// By route. Each outlasts its passes, which see one batch each.
+    watchers: BTreeMap<(Members, usize), Option<Arc<Watcher>>>,
     reservation: MemoryReservation,
     pace: Pace,
 }
@@ -237,6 +241,9 @@ impl Router {
         let (shape, table, counters) =
             (route.shape.clone(), route.table.clone(), route.counters.clone());
         let mut pass = Pass::new(shape, table, counters, self.step_rows, Chunk::default());
+        let watcher = || Watcher::of(&route.shape, &self.counters[route.member]);
+        pass.watcher =
+            self.watchers.entry((route.from, route.member)).or_insert_with(watcher).clone();
         pass.feed_found(batch.clone(), keys, hits).await?;
         let bytes = (batch_memory(batch).min(MAX_BATCH_BYTES) as f64 * share) as usize;
         self.passes.push(Active { pass, route, share, bytes });

@@ -22,6 +22,7 @@ use pivotwell_runtime::gather::gather_32;
 use super::batches::Measured;
 use super::candidates::{Pairs, Search, Unmatched};
 use super::output::Sources;
+use super::repeats::Watcher;
 use super::search::{self, Cells, Index, Walk};
 use super::shape::Shape;
 use super::{JoinCounters, JoinTable, NO_ROW, first};
@@ -65,6 +66,7 @@ pub struct Pass {
     cells: Cells,
     /// The last dictionary of keys, and the group of each of its entries.
     entries: Option<(ArrayRef, Vec<u32>)>,
+    pub watcher: Option<Arc<Watcher>>,
     state: State,
 }
 
@@ -126,6 +128,7 @@ impl Pass {
         let (unmatched, state) = (Unmatched::new(), State::Hungry);
         let batches_done = 0;
         Self {
+            watcher: Watcher::of(&shape, &counters),
             shape,
             table,
             counters,
@@ -146,7 +149,9 @@ impl Pass {
     pub fn memory_needed(shape: &Shape, table: &JoinTable) -> usize {
         let lists = !shape.kind.yields_pairs() && shape.residual.is_some();
         let bits_per_row = if lists && table.groups().is_some() { 48 } else { 3 };
-        if shape.kind.preserves(Side::Build) { table.len() * bits_per_row / 8 } else { 0 }
+        let watched = usize::from(shape.watches.iter().any(|it| it.side == Side::Build));
+        table.len() * (watched + if shape.kind.preserves(Side::Build) { bits_per_row } else { 0 })
+            / 8
     }
 
     pub fn index_memory(&self) -> Option<usize> {
@@ -193,6 +198,7 @@ impl Pass {
         keys: Vec<ArrayRef>,
         mut hits: Pairs,
     ) -> Result<()> {
+        self.watcher.iter().for_each(|it| it.begin_batch());
         let listing = self.listing(&batch, &mut hits).await?;
         let (kind, rows) = (self.shape.kind, batch.num_rows());
         let earlier = self.chunk.matched.get(self.batches_done);
@@ -316,7 +322,7 @@ impl Pass {
         }
         let yields = self.shape.kind.yields_pairs() && matching.partners.is_none();
         let step = if yields && !pairs.is_empty() {
-            Step::Rows(self.shape.output.gather(self.sources(&matching), &pairs)?)
+            self.gather(self.sources(&matching), &pairs)?
         } else {
             Step::Busy
         };
@@ -441,13 +447,20 @@ impl Pass {
         let order = searcher.as_ref().and_then(|it| it.condition.first_by.as_deref());
         let is_chunked = self.chunk.has_more || self.chunk.is_later;
         let Some((carrier, order)) = carrier.as_ref().zip(order).filter(|_| is_chunked) else {
-            return output.gather(sources, rows).map(Step::Rows);
+            return self.gather(sources, rows);
         };
         let carried = carrier.carry(order, sources, rows)?;
         match self.chunk.has_more {
             true => Ok(Step::Carried(carried)),
             false => first::deliver(&carried, &output.schema).map(Step::Rows),
         }
+    }
+
+    fn gather(&self, sources: Sources, rows: &Pairs) -> Result<Step> {
+        if let Some(watcher) = &self.watcher {
+            watcher.see(&self.shape, &self.table, sources, rows)?;
+        }
+        self.shape.output.gather(sources, rows).map(Step::Rows)
     }
 
     fn sources<'a>(&'a self, matching: &'a Matching) -> Sources<'a> {

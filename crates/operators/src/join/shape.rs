@@ -12,6 +12,7 @@ use pivotwell_runtime::exec::Plan;
 use super::first::Carrier;
 use super::keys::KeyColumns;
 use super::output::{Origin, Projection};
+use super::repeats::Watch;
 use super::search::Searcher;
 use crate::narrow_form::narrow_rows;
 
@@ -27,6 +28,8 @@ pub struct Shape {
     pub searcher: Option<Arc<Searcher>>,
     /// Set if a probe row keeps only its first match.
     pub carrier: Option<Carrier>,
+    /// At most one for each side.
+    pub watches: Vec<Watch>,
 }
 
 pub struct Residual {
@@ -65,6 +68,10 @@ impl Shape {
             marks: marks.transpose()?,
             searcher: None,
             carrier: None,
+            watches: [Side::Probe, Side::Build]
+                .iter()
+                .flat_map(|&it| sides.watch(join, it))
+                .collect(),
             probe,
         })
     }
@@ -118,6 +125,30 @@ impl Sides<'_> {
                 self.find(Side::Probe, column).or_else(|_| self.find(Side::Build, column))
             }
         }
+    }
+
+    /// Of the measures that come from `side` alone, the one whose copies are hardest to tell apart.
+    fn watch(&self, join: &Join, side: Side) -> Option<Watch> {
+        join.measures.first()?;
+        let found =
+            join.output.iter().filter_map(|&it| Some((it, self.output(join.kind, it).ok()?)));
+        let (own, other): (Vec<_>, Vec<_>) = found
+            .partition(|(_, (_, origin))| matches!(origin, Origin::Column(it, _) if *it == side));
+        let pick = |is_wanted: &dyn Fn(&ColumnId) -> bool| {
+            other.iter().filter(|it| is_wanted(&it.0)).map(|it| it.1.clone()).collect()
+        };
+        let watches = join.measures.iter().filter_map(|measure| {
+            let has = |columns: &[(ColumnId, _)]| {
+                columns.iter().any(|it| measure.columns.contains(&it.0))
+            };
+            (has(&own) && !has(&other)).then(|| Watch {
+                measure: measure.id,
+                side,
+                telling: pick(&|it| !measure.inert.contains(it) && !measure.weights.contains(it)),
+                weights: pick(&|it| measure.weights.contains(it)),
+            })
+        });
+        watches.min_by_key(Watch::width)
     }
 
     /// All columns of the probe side, then all of the build side.

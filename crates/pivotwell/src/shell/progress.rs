@@ -31,8 +31,8 @@ const BAR_STEPS: u64 = 1000;
 /// With more seconds left, a line above the bar says so, and why.
 const WORTH_A_FORECAST: f64 = 1.0;
 
-/// Says nothing if it is not wanted.
-pub struct Reporter(Option<Watching>);
+/// Tells only of warnings if it is not wanted.
+pub struct Reporter(Option<Watching>, watch::Receiver<Option<Link>>);
 
 struct Watching {
     bar: ProgressBar,
@@ -43,14 +43,15 @@ struct Watching {
 
 impl Reporter {
     pub fn start(wanted: bool, links: watch::Receiver<Option<Link>>) -> Self {
-        Self(wanted.then(|| {
+        let watching = wanted.then(|| {
             let look = ProgressStyle::with_template(BAR).map(|it| it.progress_chars("━╸─"));
             let bar =
                 ProgressBar::hidden().with_style(look.unwrap_or(ProgressStyle::default_bar()));
             let (rows, ended) = (Arc::<AtomicU64>::default(), CancellationToken::new());
-            let task = tokio::spawn(watch(links, bar.clone(), rows.clone(), ended.clone()));
+            let task = tokio::spawn(watch(links.clone(), bar.clone(), rows.clone(), ended.clone()));
             Watching { bar, rows, ended, task: AbortOnDropHandle::new(task) }
-        }))
+        });
+        Self(watching, links)
     }
 
     pub fn say(&self, line: &str) {
@@ -70,7 +71,23 @@ impl Reporter {
             ended.cancel();
             let _ = tokio::time::timeout(TIME_FOR_LAST_LOOK, task).await;
             bar.finish_and_clear();
+        } else if let Ok(progress) = tokio::time::timeout(TIME_FOR_LAST_LOOK, look(&self.1)).await {
+            warn(&ProgressBar::hidden(), &progress);
         }
+    }
+}
+
+async fn look(links: &watch::Receiver<Option<Link>>) -> Progress {
+    let link = links.borrow().clone();
+    let reply =
+        async { serde_json::from_slice(&link?.act(PROGRESS, Default::default()).await.ok()?).ok() };
+    reply.await.unwrap_or_default()
+}
+
+fn warn(bar: &ProgressBar, progress: &Progress) {
+    for Error { message, hint, .. } in &progress.warnings {
+        say(bar, &format!("WARNING: {message}"));
+        hint.iter().for_each(|hint| say(bar, &format!("HINT: {hint}")));
     }
 }
 
@@ -83,11 +100,7 @@ async fn watch(
     let (began, mut told, mut parked) = (Instant::now(), (None::<QueryId>, 0), None);
     loop {
         let is_last = ended.run_until_cancelled(tokio::time::sleep(TIME_BETWEEN_LOOKS)).await;
-        let link = links.borrow().clone();
-        let reply = async {
-            serde_json::from_slice(&link?.act(PROGRESS, Default::default()).await.ok()?).ok()
-        };
-        let progress: Progress = reply.await.unwrap_or_default();
+        let progress = look(&links).await;
         if progress.query.is_some() {
             let seen = if told.0 == progress.query { told.1 } else { 0 };
             progress.pivots.iter().skip(seen).for_each(|pivot| say(&bar, &line(pivot)));
@@ -98,6 +111,7 @@ async fn watch(
                 [message].into_iter().chain(detail).chain(hint).for_each(|it| say(&bar, it));
             }
         }
+        warn(&bar, &progress);
         if is_last.is_none() {
             return;
         }

@@ -41,6 +41,7 @@ impl Planner {
             build,
             marks: marks.clone(),
             output,
+            measures: self.measures_above(join),
         };
         if join.strategy == Strategy::Broadcast {
             step.build.broadcast = Some(self.table_for(&step));

@@ -66,6 +66,8 @@ pub struct Progress {
     pub forecast: Option<Forecast>,
     /// Why it is parked, and how it goes on.
     pub parked: Option<Error>,
+    /// Each is given once, when its query has ended.
+    pub warnings: Vec<Error>,
     pub pivots: Vec<Adaptation>,
 }
 

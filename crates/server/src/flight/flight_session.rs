@@ -353,7 +353,17 @@ impl FlightSession {
             slices.map_or((0, 0), |it| (it.slices_done, it.slices_known));
         let waiting_for = self.server.engine.driver.wait(query).map(|wait| wait.to_string());
         let (query, forecast) = (Some(query), self.server.engine.driver.forecast(query));
-        Ok(Progress { query, waiting_for, slices_done, slices_known, forecast, parked, pivots })
+        let warnings = self.latest.lock().1.take_warnings();
+        Ok(Progress {
+            query,
+            waiting_for,
+            slices_done,
+            slices_known,
+            forecast,
+            parked,
+            warnings,
+            pivots,
+        })
     }
 }
 

@@ -48,7 +48,7 @@ pub async fn detail(
         let record = find(site, &identity, id)?;
         if !record.is_open_to(&identity) {
             let query = describe(site, &record, &identity);
-            return Ok(json!({ "query": query, "pivots": [], "picture": null }));
+            return Ok(json!({ "query": query, "pivots": [], "warnings": [], "picture": null }));
         }
         // The log is read last, so that it has every pivot that the profile has.
         let profile = site.engine.driver.profile(id)?;
@@ -58,7 +58,10 @@ pub async fn detail(
         }
         let pivots = site.catalog.adaptations(id.0..id.0 + 1, 1)?;
         let pivots: Vec<_> = pivots.iter().take(MAX_PIVOTS).map(describe_pivot).collect();
-        Ok(json!({ "query": describe(site, &record, &identity), "pivots": pivots, "picture": profile }))
+        let warnings = site.catalog.warnings(id.0..id.0 + 1, 1)?;
+        let warnings = Vec::from_iter(warnings.into_iter().map(|it| it.1.message));
+        let query = describe(site, &record, &identity);
+        Ok(json!({ "query": query, "pivots": pivots, "warnings": warnings, "picture": profile }))
     });
     Ok(Json(reading.await?))
 }

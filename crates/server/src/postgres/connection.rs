@@ -4,9 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use pgwire::messages::PgWireFrontendMessage;
-use pgwire::messages::response::{
-    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
-};
+use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::sync::mpsc;
@@ -271,7 +269,7 @@ impl Connection {
             if is_last {
                 self.conclude(Some(&tag)).await?;
             }
-            self.outbox.push(CommandComplete::new(tag));
+            self.complete(tag);
             // A cancel that came too late for this statement still stops those after it.
             if !is_last && self.session.interrupt().is_cancelled() {
                 return Err(Error::cancelled());

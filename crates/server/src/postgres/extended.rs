@@ -334,7 +334,7 @@ impl Connection {
                 self.outbox.push(EmptyQueryResponse::new());
             }
             PortalState::Done(tag) => {
-                self.outbox.push(CommandComplete::new(std::mem::take(tag)));
+                self.complete(std::mem::take(tag));
                 portal.state = PortalState::Spent;
             }
             PortalState::Spent => {
@@ -350,7 +350,7 @@ impl Connection {
                 if most == Some(sent) {
                     self.outbox.push(PortalSuspended::new());
                 } else {
-                    self.outbox.push(CommandComplete::new(answer.tag(sent)));
+                    self.complete(answer.tag(sent));
                 }
             }
         }
@@ -432,6 +432,13 @@ impl Connection {
         }
         self.outbox.push(CloseComplete::new());
         Ok(())
+    }
+
+    pub(super) fn complete(&mut self, tag: String) {
+        for warning in self.session.take_warnings() {
+            self.outbox.push(notice_response(&warning));
+        }
+        self.outbox.push(CommandComplete::new(tag));
     }
 
     /// Lets go of what the statement released, and returns its tag.

@@ -195,6 +195,7 @@ impl Definitions {
             selectivity: 1.0,
             confines: None,
             call: None,
+            terms: Vec::new(),
             is_searchable: false,
             nearest: None,
             keeps_first_match: pivotwell_dialect::first_match_order(expr).is_some(),

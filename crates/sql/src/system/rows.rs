@@ -12,6 +12,7 @@ use pivotwell_catalog::{
     AdaptationRecord, Coordinator, Health, QueryRecord, QueryState, Table, User,
 };
 use pivotwell_protocol::forecast::Forecast;
+use pivotwell_protocol::repeats::Warning;
 use pivotwell_protocol::{Error, Identity, Result};
 
 use super::{Live, WorkerRow};
@@ -85,6 +86,14 @@ pub fn adaptations(rows: &[AdaptationRecord]) -> Result<RecordBatch> {
         .count("slices_kept", |it| it.adaptation.slices_kept)
         .count("slices_remaining", |it| it.adaptation.slices_remaining)
         .count("rows_streamed", |it| it.adaptation.rows_streamed.0)
+        .finish()
+}
+
+pub fn warnings(rows: &[(pivotwell_protocol::QueryId, Warning)]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .count("query_id", |it| it.0.0)
+        .text("kind", |it| Some(&it.1.kind))
+        .text("message", |it| Some(&it.1.message))
         .finish()
 }
 

@@ -25,7 +25,7 @@ use crate::tables::remote::RemoteTables;
 
 /// The tables that come in pages, in the order of their first column, an id. So do those of
 /// the profiles.
-const HISTORY: [&str; 3] = ["queries", "adaptations", "audit"];
+const HISTORY: [&str; 4] = ["queries", "adaptations", "query_warnings", "audit"];
 
 #[derive(Clone, derive_more::Debug)]
 pub(super) struct Provider {

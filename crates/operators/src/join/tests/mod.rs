@@ -75,6 +75,7 @@ impl Trial {
             algorithm: Default::default(),
             build: side,
             marks: None,
+            measures: Vec::new(),
             output,
         };
         Self {
