@@ -36,6 +36,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 |---|---|
 | [DataFusion's optimizer, or our own passes?](dialect.md) | Our own, with one algorithm for every subquery. |
 | [Does SQL still answer wrongly in silence?](checks-of-sql.md) | Not in 100,000 drawn statements, nor in orders under faults. |
+| [How is a double count noticed?](double-counting.md) | Each join counts the copies that it makes of a summed row. |
 | [How do we know that an expression is right?](referee.md) | PostgreSQL judges every function in its catalog that we share. The first run found 14,998 differences in 65,423 cases. |
 | [Where does a coordinator run users' SQL?](sandboxes.md) | In child processes that the kernel bounds, and that ask it for tables. A crash of its own is announced, so that nothing is sent again. |
 | [How do PostgreSQL's numbers fit Arrow's columns?](numbers.md) | Each quotient is rounded where PostgreSQL rounds it. With 18 fixed decimals, 34,167 of 40,000 differed. |

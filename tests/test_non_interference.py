@@ -228,6 +228,26 @@ def seen_in_both(cluster: Cluster, asked: list[str]) -> list[str]:
     return worlds[0]
 
 
+def test_no_warning_forecast_or_budget_tells_of_hidden_rows(cluster):
+    """Only in the second world does the view's own join repeat rows, which are hidden ones."""
+    with cluster.connect(user="root", password="root") as root:
+        root.execute("""CREATE VIEW paired AS SELECT a.department, sum(a.id) AS ids FROM staff a
+            JOIN staff b ON a.id = b.id OR a.id > 9 AND b.id > 9 GROUP BY 1
+            HAVING min(a.department) = 1; GRANT SELECT ON paired TO ada""")
+    told = seen_in_both(
+        cluster,
+        [
+            "SELECT * FROM paired",
+            "SELECT count(*) FROM system.query_warnings",
+            "SET pivotwell.double_counting = error; SET pivotwell.cpu_budget = '1h'",
+            "SELECT * FROM paired",
+            """SELECT DISTINCT progress, forecast_seconds_left, forecast_reason FROM system.queries
+                WHERE sql LIKE '%paired'""",
+        ],
+    )
+    assert told[0] == told[3] and "12" in told[0]
+
+
 @pytest.mark.parametrize("view", VIEWS)
 def test_a_reader_cannot_tell_what_a_view_hides(cluster, view):
     answers = seen_in_both(cluster, statements(view))

@@ -1,0 +1,24 @@
+# How is a double count noticed?
+
+**The problem.** `shipments JOIN contracts USING (customer_id)` turned 78 million of revenue into 1,224 million, and nothing said so.
+
+| Option | |
+|---|---|
+| Judge by declared keys | Most tables have none, and a filter can make a join one to one. |
+| Compare a join's rows out with its rows in | Dropped rows hide repeats, and it cannot tell that the copies go to different groups. |
+| Carry each row's identity to the aggregate | Exact, but eight more bytes in every shuffle. Not built. |
+| **Count copies inside the join** | Chosen. A join knows the row numbers of both sides. |
+
+A term of a `sum` or an `avg` is traced to its columns. A join watches it if only one side has those, so a product of two sides is not watched there. Copies of a probe row lie side by side,
+and copies of a build row are found in a bitmap. Where the other side still has a column that can tell copies apart, such as a group's key or a later join's, up to 4,096 pairs a task are hashed with those columns.
+A side that was grouped early has its repeats in its weights.
+
+We prefer a miss to a false warning, since the setting can make it an error. It misses:
+
+- copies of a build row that all fall into different tasks of a broadcast join;
+- copies that differ in the key of a later join with a filtered table, or a table of whose columns there are no statistics to show that its groups are wide;
+- a third table that is joined to one factor of a product before the other is, and repeats the other;
+- a term that combines a plain value with an aggregate's, which is taken for an allocation such as `fee / count`;
+- sums in windows, and joins inside a `WITH` query that is computed once for several readers.
+
+It warns of `sum(i.price)` over order lines, although each line may stand for one unit.
