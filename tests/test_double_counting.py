@@ -11,11 +11,13 @@ from harness.cluster import Cluster
 TABLES = """
     CREATE TABLE orders AS SELECT i AS id, i % 50 AS customer, i % 3 AS currency, 10 + i % 7 AS fee,
         DATE '2024-01-01' + (i % 90)::int AS day FROM generate_series(1, 3000) g(i);
-    CREATE TABLE lines AS SELECT i / 4 AS order_id, i % 4 AS place, i % 200 AS item, 1 + i % 5 AS units,
-        DATE '2024-06-01' + (i % 9)::int AS sent FROM generate_series(4, 12003) g(i);
+    CREATE TABLE lines AS SELECT i / 4 AS order_id, i % 4 AS place, i % 200 AS item,
+        1 + i % 5 AS units, DATE '2024-06-01' + (i % 9)::int AS sent
+        FROM generate_series(4, 12003) g(i);
     CREATE TABLE items AS SELECT i AS id, 'item ' || i AS name, i / 40 AS kind, 3 + i % 11 AS price
         FROM generate_series(0, 199) g(i);
-    CREATE TABLE rates AS SELECT i AS currency, 1 + i / 10.0 AS rate FROM generate_series(0, 2) g(i);
+    CREATE TABLE rates AS SELECT i AS currency, 1 + i / 10.0 AS rate
+        FROM generate_series(0, 2) g(i);
     CREATE TABLE contracts AS SELECT i % 50 AS customer, i / 50 = 0 AS is_current, i / 50 AS year
         FROM generate_series(0, 799) g(i);
     CREATE TABLE customers AS SELECT i AS id, 100 * i AS credit FROM generate_series(0, 49) g(i)
@@ -27,6 +29,7 @@ ITEMS = f"{LINES} JOIN items i ON i.id = l.item"
 CONTRACTS = "orders o JOIN contracts c USING (customer)"
 DOUBLE = [
     f"SELECT sum(fee) FROM {CONTRACTS}",
+    f"SELECT sum(fee::real) FROM {CONTRACTS}",
     f"SELECT avg(fee) FROM {CONTRACTS} WHERE c.year < 3",
     f"SELECT o.currency, sum(fee), sum(units) FROM {LINES} GROUP BY 1",
     f"SELECT sum(fee), count(DISTINCT o.id) FROM {LINES}",
@@ -94,7 +97,10 @@ def test_only_the_sums_that_count_rows_twice_warn(cluster, strategy):
 def test_the_warning_names_the_join_and_the_factor_and_stays_in_the_history(cluster):
     with cluster.connect() as connection:
         [told] = warnings_of(connection, DOUBLE[0])
-        assert "join j1 on o.customer = c.customer" in told and "o.fee about 16.0 times" in told
+        assert told == (
+            "the sum of fee counts rows more than once: "
+            "join j1 on o.customer = c.customer repeats them about 16.0 times"
+        )
         last = "SELECT kind, message FROM system.query_warnings ORDER BY query_id DESC LIMIT 1"
         assert connection.execute(last).fetchall() == [("double_counting", told)]
     shell = [paths.PROGRAM, "sql", "--cluster", cluster.folder, "-c", DOUBLE[0]]
@@ -113,7 +119,7 @@ def test_the_setting_makes_it_an_error_or_turns_it_off(cluster):
     with cluster.connect() as connection:
         connection.execute("SET pivotwell.double_counting = error")
         for sql in [DOUBLE[0], f"CREATE TABLE never AS {DOUBLE[0]}", f"{DOUBLE[0]} WHERE o.id = 5"]:
-            with pytest.raises(psycopg.errors.CardinalityViolation, match="counts rows twice"):
+            with pytest.raises(psycopg.errors.CardinalityViolation, match="more than once"):
                 connection.execute(sql)
         assert connection.execute("SELECT to_regclass('never')").fetchone() == (None,)
         connection.execute(SINGLE[0])

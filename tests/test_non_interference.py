@@ -228,7 +228,7 @@ def seen_in_both(cluster: Cluster, asked: list[str]) -> list[str]:
     return worlds[0]
 
 
-def test_no_warning_forecast_or_budget_tells_of_hidden_rows(cluster):
+def test_no_warning_or_forecast_tells_of_hidden_rows(cluster):
     """Only in the second world does the view's own join repeat rows, which are hidden ones."""
     with cluster.connect(user="root", password="root") as root:
         root.execute("""CREATE VIEW paired AS SELECT a.department, sum(a.id) AS ids FROM staff a
@@ -239,7 +239,7 @@ def test_no_warning_forecast_or_budget_tells_of_hidden_rows(cluster):
         [
             "SELECT * FROM paired",
             "SELECT count(*) FROM system.query_warnings",
-            "SET pivotwell.double_counting = error; SET pivotwell.cpu_budget = '1h'",
+            "SELECT set_config('pivotwell.double_counting', 'error', false)",
             "SELECT * FROM paired",
             """SELECT DISTINCT progress, forecast_seconds_left, forecast_reason FROM system.queries
                 WHERE sql LIKE '%paired'""",

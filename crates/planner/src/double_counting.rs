@@ -143,14 +143,13 @@ impl Planner {
         found.sort_by(|a, b| factor(&a.1.0).total_cmp(&factor(&b.1.0)));
         let worst = found.into_iter().filter_map(|((join, _), (repeats, condition))| {
             let term = self.sums.terms.get(repeats.measure as usize)?;
-            let times = match factor(repeats) {
-                ..1.05 => "more than once".to_owned(),
-                factor => format!("about {factor:.1} times"),
+            let how = match factor(repeats) {
+                ..1.05 => "some of them".to_owned(),
+                factor => format!("them about {factor:.1} times"),
             };
-            let some = if factor(repeats) < 1.05 { "some rows" } else { "each row" };
+            let function = self.estimates.expr(term.call).text.split('(').next()?;
             let message = format!(
-                "{} counts rows twice: join {join} {condition} yields {some} of {} {times}",
-                self.estimates.expr(term.call).text,
+                "the {function} of {} counts rows more than once: join {join} {condition} repeats {how}",
                 self.names(&term.names),
             );
             Some((term.call, Warning { kind: "double_counting".to_owned(), message }))

@@ -15,7 +15,9 @@ pub(super) fn of_call(call: &Expr, input: &Schema) -> Vec<Vec<ColumnId>> {
     };
     let splits_sums = match call.func.name() {
         // The difference of two times is one quantity, wherever each comes from.
-        "sum" => !input.fields().iter().any(|it| it.data_type().is_temporal()),
+        "sum" | "sum_bigint" | "sum_real" => {
+            !input.fields().iter().any(|it| it.data_type().is_temporal())
+        }
         "avg" | "avg_numeric" => false,
         _ => return Vec::new(),
     };
