@@ -19,6 +19,7 @@ export function QueryPage({ id }: { id: number }) {
   return (
     <main>
       <Heading query={query} />
+      <Cause query={query} />
       {error && <ProblemNote problem={problemOf(error)} />}
       {query.error && (
         <ProblemNote problem={{ message: query.error, sqlstate: query.sqlstate ?? undefined }} />
@@ -70,7 +71,6 @@ function Heading({ query }: { query: Query }) {
           .join(" · ")}
         <Progress query={query} />
         <Waiting query={query} />
-        <Cause query={query} />
       </div>
       <button type="button" onClick={edit}>
         Open in the editor

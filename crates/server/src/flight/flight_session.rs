@@ -334,7 +334,10 @@ impl FlightSession {
     /// Makes an answer that was begun elsewhere this connection's latest statement.
     pub fn adopt(&self, interrupt: Interrupt, query: LatestQuery) {
         self.activity.begin_apart(&interrupt);
-        *self.latest.lock() = (interrupt, query);
+        let mut latest = self.latest.lock();
+        // If it was begun here after all, its warnings come here.
+        let query = if latest.1.get() == query.get() { latest.1.clone() } else { query };
+        *latest = (interrupt, query);
     }
 
     pub fn interrupt(&self) {

@@ -219,5 +219,6 @@ impl Outbox {
 }
 
 pub fn notice_response(notice: &Error) -> NoticeResponse {
-    NoticeResponse::new(error_response("NOTICE", notice).fields)
+    let severity = if notice.state == SqlState::WARNING { "WARNING" } else { "NOTICE" };
+    NoticeResponse::new(error_response(severity, notice).fields)
 }
