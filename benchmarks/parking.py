@@ -87,9 +87,12 @@ def share_of_the_light(cluster: Cluster, seconds: float) -> float:
         for user, group in members.items():
             root.execute(f"CREATE USER {user} PASSWORD '{user}'; GRANT {group} TO {user}")
         asking = [pool.submit(ask, user) for user in 2 * list(members)]
-        time.sleep(seconds)
         sql = "SELECT group_name, sum(cpu_seconds) FROM system.queries GROUP BY 1"
-        used = dict(root.execute(sql).fetchall())
+        # Queries run in the order in which they are due, so the light group's begin late.
+        time.sleep(seconds / 4)
+        before = dict(root.execute(sql).fetchall())
+        time.sleep(seconds)
+        used = {group: all - before.get(group, 0) for group, all in root.execute(sql)}
         stop.set()
         for it in asking:
             it.result()

@@ -219,6 +219,7 @@ impl Outbox {
 }
 
 pub fn notice_response(notice: &Error) -> NoticeResponse {
-    let severity = if notice.state == SqlState::WARNING { "WARNING" } else { "NOTICE" };
+    let severity =
+        if notice.state == pivotwell_protocol::SqlState::WARNING { "WARNING" } else { "NOTICE" };
     NoticeResponse::new(error_response(severity, notice).fields)
 }
