@@ -26,8 +26,6 @@ use crate::{adapt, cost};
 
 /// So many nodes of a plan are looked at, from its top down.
 const MOST_NODES: usize = 256;
-/// About what a worker reserves for a row of a hash table, beyond the row.
-const INDEX_BYTES_A_ROW: f64 = 36.0;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct WorkLeft {
@@ -38,8 +36,6 @@ pub struct WorkLeft {
     pub serial: Duration,
     /// What all stages have yet to write to exchanges.
     pub scratch: Bytes,
-    /// What its remaining broadcasts take of each worker's memory.
-    pub memory: Bytes,
     /// Whether it covers all the work, and rests on more than the catalog's word. A recursion has no
     /// known end.
     pub is_credible: bool,
@@ -317,10 +313,6 @@ impl<'a> Walk<'a> {
                 _ => 1.0,
             };
             let rows = build.rows();
-            if join.strategy == Strategy::Broadcast {
-                let bytes = (rows * (build_width + INDEX_BYTES_A_ROW)) as u64;
-                self.left.memory.0 = self.left.memory.0.saturating_add(bytes);
-            }
             let one = prices::read(rows, build_width) + prices::index(rows, build_width);
             (rows, build.excess(), copies * one)
         };

@@ -72,8 +72,6 @@ pub enum Wait {
     Scratch,
     #[display("disk: queries that will end sooner need the room")]
     Room,
-    #[display("memory: queries that will end sooner need the room for their broadcasts")]
-    Memory,
     #[display("a retry: a task has failed")]
     Retry,
     #[display("RESUME QUERY: {_0}")]

@@ -83,7 +83,7 @@ pub struct QueryExecution {
     /// It has made room on the disks, and starts no attempts.
     is_suspended: bool,
     /// It waits for its turn for that room, and starts none either.
-    held_back: Option<crate::admission::Wait>,
+    is_held_back: bool,
     parking: Parking,
     precautions: Precautions,
     poison: Poison,
@@ -206,7 +206,7 @@ impl QueryExecution {
             exclusions: Exclusions::default(),
             stalls: Stalls::default(),
             is_suspended: false,
-            held_back: None,
+            is_held_back: false,
             parking: Parking::default(),
             precautions: Precautions::default(),
             poison: Poison::default(),

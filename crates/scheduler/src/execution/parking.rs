@@ -5,12 +5,13 @@
 //! still needs, since some worker will probably be lost while it waits. Parking is journaled, so it
 //! outlasts a takeover.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pivotwell_protocol::forecast::time_in_words;
 use pivotwell_protocol::parking::{CpuBudget, Directive, DirectiveKind, Overrun, ParkingCause};
 use pivotwell_protocol::profile::DiscardReason;
-use pivotwell_protocol::{Error, SqlState, UserLimits};
+use pivotwell_protocol::{Error, Order, SqlState, UserLimits};
 use serde::{Deserialize, Serialize};
 
 use super::{QueryExecution, QueryState};
@@ -205,7 +206,10 @@ impl QueryExecution {
         for id in Vec::from_iter(running.map(|(&id, _)| id)) {
             self.abandon(cx, id, DiscardReason::Parked);
         }
-        self.release_broadcasts(cx);
+        let stages = self.ledger.wanting().iter().map(|&id| &self.ledger.stage(id).stage);
+        for broadcast in BTreeSet::from_iter(stages.flat_map(|it| it.fragment.broadcasts())) {
+            self.deployment.send_to_all(cx, &Order::Release { query: self.term.query, broadcast });
+        }
         self.parking.has_released = true;
     }
 

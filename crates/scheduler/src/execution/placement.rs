@@ -87,7 +87,7 @@ impl QueryExecution {
         };
         let held = self.journal.has_unsaved_pivot()
             || self.is_suspended()
-            || self.held_back.is_some()
+            || self.is_held_back()
             || self.awaits_claims()
             || self.files.hold_up_the_query();
         !self.ledger.wanting().is_empty() && !held && allowed
@@ -116,8 +116,8 @@ impl QueryExecution {
         if !self.is_at_rest() {
             return None;
         }
-        if self.held_back.is_some() {
-            return self.held_back;
+        if self.is_held_back() {
+            return Some(Wait::Room);
         }
         if self.journal.is_awaited() {
             return Some(Wait::Catalog);

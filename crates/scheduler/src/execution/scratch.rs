@@ -8,7 +8,6 @@ use pivotwell_protocol::ExchangeId;
 use pivotwell_protocol::profile::DiscardReason;
 
 use super::QueryExecution;
-use crate::admission::Wait;
 use crate::context::Context;
 use crate::ledger::DROPPED;
 
@@ -40,28 +39,12 @@ impl QueryExecution {
     }
 
     /// A query that is held back keeps its outputs, and starts nothing.
-    pub fn hold_back(&mut self, cx: &mut Context<'_>, reason: Option<Wait>) {
-        self.held_back = reason;
-        if reason == Some(Wait::Memory) {
-            self.release_broadcasts(cx);
-        }
+    pub fn hold_back(&mut self, is_held_back: bool) {
+        self.is_held_back = is_held_back;
     }
 
-    pub fn held_back(&self) -> Option<Wait> {
-        self.held_back
-    }
-
-    /// A worker frees each once no attempt uses it, and builds it again for the next that does.
-    pub(super) fn release_broadcasts(&mut self, cx: &mut Context<'_>) {
-        let running = self.ledger.attempts().values().map(|it| &it.stage);
-        let stages = std::collections::BTreeSet::from_iter(running.chain(self.ledger.wanting()));
-        let fragments = stages.into_iter().map(|&id| &self.ledger.stage(id).stage.fragment);
-        let broadcasts =
-            std::collections::BTreeSet::from_iter(fragments.flat_map(|it| it.broadcasts()));
-        for broadcast in broadcasts {
-            let order = pivotwell_protocol::Order::Release { query: self.term.query, broadcast };
-            self.deployment.send_to_all(cx, &order);
-        }
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back
     }
 
     /// Deletes the replicas of outputs that can be computed again. Says whether there were any.

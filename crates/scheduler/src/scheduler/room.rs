@@ -3,16 +3,12 @@
 //! Estimates count only once the disks are half full. The room that is left then goes to the queries in the
 //! order of their ranks, each for all that it has yet to write. One that does not fit is *held back*: it keeps
 //! its outputs, and starts no attempt. The first in line always goes on, and frees its room as it ends.
-//!
-//! Long queries take turns in the same way for the memory of their broadcasts, so that none is refused a
-//! broadcast, and pivots to a shuffle, only because of its company. One that is held back for it releases its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::QueryId;
 
 use super::Scheduler;
-use crate::admission::Wait;
 use crate::event::Action;
 use crate::shares::Length;
 use crate::workers::FILLING_UP;
@@ -21,56 +17,20 @@ use crate::workers::FILLING_UP;
 const FULLEST: f64 = 0.8;
 /// A query that will write less than this share of it is never held back.
 const NEGLIGIBLE: f64 = 0.001;
-/// A worker has about a third of its memory beyond this for broadcasts. Long queries may have most of that.
-const MEMORY_FOR_ITSELF: f64 = (120 << 20) as f64;
-const SHARE_FOR_BROADCASTS: f64 = 0.28;
-const NEGLIGIBLE_MEMORY: f64 = 0.02;
 
 impl Scheduler {
     pub(super) fn give_turns_for_room(&mut self, actions: &mut Vec<Action>) {
-        let for_disk = self.beyond_the_disks();
-        let for_memory = self.beyond_the_memory(&for_disk);
-        let reason = |query: &QueryId| {
-            let reasons = [(&for_disk, Wait::Room), (&for_memory, Wait::Memory)];
-            reasons.into_iter().find(|it| it.0.contains(query)).map(|it| it.1)
-        };
-        let changed = self.running.iter().filter(|(query, it)| it.held_back() != reason(query));
+        let held_back = self.queries_to_hold_back();
+        let changed = self
+            .running
+            .iter()
+            .filter(|(query, it)| it.is_held_back() != held_back.contains(query));
         for query in changed.map(|(&query, _)| query).collect::<Vec<_>>() {
-            self.with_query(query, actions, |it, cx| it.hold_back(cx, reason(&query)));
+            self.with_query(query, actions, |it, _| it.hold_back(held_back.contains(&query)));
         }
     }
 
-    /// The long queries that can go on, by rank.
-    fn line_for_room(&self) -> Vec<QueryId> {
-        let slots = self.workers.slots();
-        let is_in_line = |&query: &QueryId| {
-            self.is_getting_on(query)
-                && !self.awaits_admission(query)
-                && self.shares.length(query, slots) == Length::Long
-        };
-        let mut line = Vec::from_iter(self.running.keys().copied().filter(is_in_line));
-        line.sort_by_cached_key(|&query| self.shares.rank(query, slots));
-        line
-    }
-
-    /// While any query waits for the disks, the one that must free them may be of any rank, so none waits here.
-    fn beyond_the_memory(&self, for_disk: &BTreeSet<QueryId>) -> BTreeSet<QueryId> {
-        let wanted = |query: &QueryId| self.running[query].work_left().memory.0 as f64;
-        let budget = self.workers.smallest_budget().unwrap_or_default().0;
-        let room = SHARE_FOR_BROADCASTS * (budget as f64 - MEMORY_FOR_ITSELF).max(0.0);
-        if !for_disk.is_empty() || self.running.keys().map(wanted).sum::<f64>() <= room {
-            return BTreeSet::new();
-        }
-        let is_computing = |query: &QueryId| {
-            let it = &self.running[query];
-            it.held_back().is_some()
-                || matches!(it.wait(self.now), None | Some(Wait::Slots | Wait::Catalog))
-        };
-        let line = self.line_for_room().into_iter().filter(is_computing);
-        beyond_the_room(line.map(|it| (it, wanted(&it))), room, NEGLIGIBLE_MEMORY * room)
-    }
-
-    fn beyond_the_disks(&self) -> BTreeSet<QueryId> {
+    fn queries_to_hold_back(&self) -> BTreeSet<QueryId> {
         let disks = || self.workers.by_load().map(|(_, it)| &it.scratch);
         let size: f64 = disks().map(|it| it.size.0 as f64).sum();
         let used: f64 = disks().map(|it| it.size.0 as f64 * it.fill()).sum();
@@ -81,7 +41,14 @@ impl Scheduler {
         for (&query, bytes) in disks().flat_map(|it| &it.used) {
             *holdings.entry(query).or_default() += bytes.0 as f64;
         }
-        let mut line = self.line_for_room();
+        let slots = self.workers.slots();
+        let is_in_line = |&query: &QueryId| {
+            self.is_getting_on(query)
+                && !self.awaits_admission(query)
+                && self.shares.length(query, slots) == Length::Long
+        };
+        let mut line = Vec::from_iter(self.running.keys().copied().filter(is_in_line));
+        line.sort_by_cached_key(|&query| self.shares.rank(query, slots));
         // Only a query that has room frees any by ending.
         let first = line.iter().position(|query| holdings.get(query) > Some(&0.0));
         let Some(first) = first else { return BTreeSet::new() };
