@@ -495,3 +495,23 @@ impl Hash for Stored {
         self.id.hash(state);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The disks that the files of disk 5 ask first, by their turns.
+    fn second_holders(disks: u64) -> Vec<u64> {
+        let disk = |id| Arc::new(Holder { disk: DiskId(id), ..Holder::default() });
+        let all = Vec::from_iter((0..disks).map(disk));
+        let ask = |turn| around(&all[5], &all, turn);
+        assert_eq!(BTreeSet::from_iter(ask(1).iter().map(|it| it.disk)).len(), all.len() - 1);
+        (0..4).map(|turn| ask(turn)[0].disk.0).collect()
+    }
+
+    #[test]
+    fn a_disk_has_three_neighbours_which_are_far_apart_in_a_large_ring() {
+        assert_eq!(second_holders(7), [6, 0, 1, 6]);
+        assert_eq!(second_holders(1000), [6, 12, 29, 6]);
+    }
+}
