@@ -4,7 +4,7 @@
 
 On [240 machines](packs-and-holders-on-separate-machines.md), `03` in place read 9% of its bytes from other workers, half of the workers were done at 72 to 84% of a stage,
 and the peak hour's p99 slowdown was 6.2. The simulator had shown none of the first two, since its workers each had 25 short slices. With the real ten it shows both
-(`tails uneven-alone 240 1 36000000`: half are done at 74%). No price was changed. **Figures are simulated unless they say otherwise.**
+(`tails uneven-alone 240 1 36000000`: half were done at 74 to 79%). No price was changed. **Figures are simulated unless they say otherwise.**
 
 ## The regression
 
@@ -75,3 +75,47 @@ Seconds and repeated work on 240 (`shuffles even auto rented 240 1 ROWS`):
 The aim of 1% would cost 3 to 11% of the time, and the races use idle cores. So it is missed on purpose.
 
 `20_star` had 150 slices for 240 machines, each of which needed 0.28 s just to receive its rows. A shuffle's width now counts those bytes. The simulator, where they are cheaper, shows no gain from that.
+
+## Results
+
+**On 240 real machines**, one run of `45270375`. It lacks the gather's and the quiet holder's changes, and has faster operators too, so its times are not of these changes alone.
+
+| With false statistics | Aim | `53f1a36c` | `45270375` |
+|---|---|---|---|
+| The five joins, twice | 12 s | 15.9 | 10.7, 9.7 |
+| Scanned bytes from other workers, in the worst | 2% | 7.9% | 0.5% |
+| Half of the workers are done, in the scans that join | | 72 to 84% | 80 to 92% |
+| Work repeated, in the worst of the five | 1% | 3.1% | **1.2%** |
+| p99 slowdown at three queries a second; the busiest sender over the mean | 2; 5 | 6.2; 2.3 | **2.6**; **9** |
+
+The stage that splits the hot keys of the shuffled `09` now ends 2 s after its launch, and not 40.
+
+**Simulated**, over three seeds (`tails PLAY WORKERS SLOTS 110000000 3`). A pair is the median and the worst. The *perfect cluster* is one core with all the machines' speed,
+which meets the same arrivals and always runs the query with the least work left.
+
+| | Aim | 1,000 × 1 | 240 × 32 |
+|---|---|---|---|
+| A join in place, over its ideal | 1.2 | **1.24**, 1.35 (was 1.30) | **1.66**, 2.58 (was 1.95) |
+| From 90% of the workers to the last | 10% | **11%**, 19% | **29%**, 53% |
+| Rows read from afar, in the peak | 2% | 0.01% | 0 |
+| p99 slowdown at 60% of capacity, with 600 users | 2 | **2.36** (was 3.5) | **2.04** |
+| That of the perfect cluster | | 1.63 | 1.32 |
+| With a worker killed, paused, or ten times slower | 3 | 2.39, 2.40, 2.38 | Not run |
+| The busiest sender, in MB and over the mean | 5 | 290; **246** | 1,270; **190** |
+
+The mean sender has about a megabyte there, so that ratio says little. With rows at twice their estimate and wide short queries (`uneven-peak 1000 1 36000000`), p99 is 3.4, and the perfect cluster's 2.05.
+
+**On the test bed** of 64, one seed of `5fe21e6b`, every answer was right (`benchmarks.scale.bed`, with `--scale-per-worker=0.8` and peaks of 21 s). p99 slowdown was 4.1 calm, and 4.0, 3.7 and 4.9 with a worker paused, slowed
+and killed. The busiest sender had 2.2 times the mean. The joins' tails were 11 to 17%, and up to 19% of their bytes came from afar, as about as many did before on 50. These say little of real machines: a worker
+has 3 ms of a core in each 20, and a stripe has less than a row group.
+
+**A join beside eight endless scans**, on three real workers of two slots, three times with cheap rows and three with costly ones: one of 1.6 s was slowed 2.0 to 2.2 times, and one of 6.1 s 1.7 to 2.2.
+
+## What stands in the way
+
+- **Queueing.** Where one query in twelve needs the whole cluster, even the perfect one has a p99 of 1.3 to 4.8, by the arrivals that a seed draws. On 64 and 240 one-core workers we are within a fifth of it.
+- **Two slow holders.** In most traced runs on one-core workers, the last slices had both copies on slow machines. Sending costs those more than scanning, so only a third copy would help.
+- **On 240 × 32 a slice takes a third of the stage.** A machine that turns slow has 32 of them, and they were raced only once its neighbours fell idle. Calling such races urgent sooner changed nothing (1.34 against 1.35
+  on 120 × 32), and why was not traced. Finer parts gave 1.22 there, but the simulated coordinator takes no time. An attempt that can commit what it has done, and hand back the rest, was not built.
+- **The stages of a short query** each wait for their slowest worker. On the 240 machines the worst slowdown, 3.0, was of a query of 0.19 s. That was not traced.
+- The spare thread's gain was not measured by itself.
