@@ -100,7 +100,7 @@ which meets the same arrivals and always runs the query with the least work left
 | Rows read from afar, in the peak | 2% | 0.01% | 0 |
 | p99 slowdown at 60% of capacity, with 600 users | 2 | **2.36** (was 3.5) | **2.04** |
 | That of the perfect cluster | | 1.63 | 1.32 |
-| With a worker killed, paused, or ten times slower | 3 | 2.39, 2.40, 2.38 | Not run |
+| With a worker killed, paused, or ten times slower | 3 | 2.39, 2.40, 2.38 | 2.10 killed; the others were not run |
 | The busiest sender, in MB and over the mean | 5 | 290; **246** | 1,270; **190** |
 
 The mean sender has about a megabyte there, so that ratio says little. With rows at twice their estimate and wide short queries (`uneven-peak 1000 1 36000000`), p99 is 3.4, and the perfect cluster's 2.05.
