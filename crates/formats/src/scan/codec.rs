@@ -1,5 +1,6 @@
 //! Decompresses a whole page, into exactly as many bytes as its header says and never more.
 
+mod lz4;
 pub(super) mod snappy;
 
 use std::cell::RefCell;
@@ -60,10 +61,10 @@ impl Codec {
             // A stream's own checksum is verified on reaching its end.
             (stream.read(&mut [0]).ok()? == 0).then_some(page)
         };
-        let lz4 = |decode: fn(&[u8], &mut [u8]) -> Option<usize>| {
-            let mut page = (length / GREATEST_LZ4_RATIO <= packed.len()).then(with_room)?;
+        let hadoop = || {
+            let mut page = with_room();
             page.resize(head.len() + length, 0);
-            (decode(packed, &mut page[head.len()..])? == length).then_some(page)
+            (lz4_hadoop(packed, &mut page[head.len()..])? == length).then_some(page)
         };
         match self.compression {
             Compression::SNAPPY => snappy::decompress(head, packed, length, self.is_text),
@@ -77,18 +78,19 @@ impl Codec {
                 ZSTD.with_borrow_mut(|zstd| zstd.decompress_to_buffer(packed, &mut page)).ok()?;
                 Some(page.into_inner())
             }
-            Compression::LZ4_RAW => lz4(lz4_block),
+            Compression::LZ4_RAW | Compression::LZ4
+                if length / GREATEST_LZ4_RATIO > packed.len() =>
+            {
+                None
+            }
+            Compression::LZ4_RAW => lz4::decompress(head, packed, length),
             // Writers have meant three things by this name.
-            Compression::LZ4 => lz4(lz4_hadoop)
+            Compression::LZ4 => hadoop()
                 .or_else(|| read(&mut lz4_flex::frame::FrameDecoder::new(packed)))
-                .or_else(|| lz4(lz4_block)),
+                .or_else(|| lz4::decompress(head, packed, length)),
             Compression::UNCOMPRESSED | Compression::LZO => None,
         }
     }
-}
-
-fn lz4_block(packed: &[u8], page: &mut [u8]) -> Option<usize> {
-    lz4_flex::block::decompress_into(packed, page).ok()
 }
 
 /// Hadoop writes each part's length, and then blocks that make it up, each after its stored length.
@@ -98,7 +100,8 @@ fn lz4_hadoop(mut packed: &[u8], page: &mut [u8]) -> Option<usize> {
         let end = written + packed.try_get_u32().ok()? as usize;
         while written < end {
             let stored = packed.try_get_u32().ok()? as usize;
-            written += lz4_block(packed.split_off(..stored)?, page.get_mut(written..end)?)?;
+            let (block, room) = (packed.split_off(..stored)?, page.get_mut(written..end)?);
+            written += lz4_flex::block::decompress_into(block, room).ok()?;
         }
     }
     Some(written)
