@@ -3,6 +3,7 @@
 //! As in PostgreSQL, -0.0 equals 0.0 and NaN equals NaN, also inside lists and structs, unless a key
 //! is compared [by its bits](JoinKey::by_bits).
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::cast::AsArray;
@@ -24,6 +25,9 @@ use pivotwell_runtime::bits::{fill_nulls, where_true};
 use pivotwell_runtime::gather::gather;
 use pivotwell_runtime::hash::float_word;
 use pivotwell_runtime::views::{Views, equal_strings};
+
+/// No string has this view.
+const NULL_VIEW: u128 = 1 << 32;
 
 /// Where one side's batches have their keys.
 #[derive(Clone, Debug, PartialEq)]
@@ -158,12 +162,31 @@ fn retain_views<T: ByteViewType>(
     }
 }
 
+/// Which `texts` differ from the one before them, if a sample says that most do not. Rows that arrive with
+/// their parent come so, and comparing a text with its neighbour costs a fraction of looking it up.
+pub fn heads_of_runs(texts: &ArrayRef) -> Option<BooleanBuffer> {
+    const SAMPLE: usize = 32;
+    let texts = texts.as_string_view_opt().filter(|texts| texts.len() > SAMPLE)?;
+    let sample = (0..SAMPLE).map(|at| at * (texts.len() - 1) / SAMPLE);
+    let repeats = |&row: &usize| texts.is_valid(row) && texts.value(row) == texts.value(row + 1);
+    if sample.filter(repeats).count() * 2
+        <= SAMPLE * (texts.len() - texts.null_count()) / texts.len()
+    {
+        return None;
+    }
+    let mut views = texts.views().to_vec();
+    texts.nulls().into_iter().for_each(|nulls| fill_nulls(&mut views, nulls, NULL_VIEW));
+    let part = |views| Views { views: Cow::Borrowed(views), buffers: texts.data_buffers() };
+    let mut repeated = vec![false];
+    repeated.extend(equal_strings(&part(&views[1..]), &part(&views[..views.len() - 1])));
+    Some(where_true(&repeated, |it| !it)).filter(|heads| heads.count_set_bits() < heads.len())
+}
+
 /// The views at `rows`. A NULL gets one that no string has.
 fn gather_views<'a, T: ByteViewType>(
     array: &'a GenericByteViewArray<T>,
     rows: &[u32],
 ) -> Views<'a> {
-    const NULL_VIEW: u128 = 1 << 32;
     let mut views = gather(array.views(), rows, |view| view);
     if let Some(nulls) = (Picker::Scattered { rows, present: None }).nulls(array.nulls()) {
         fill_nulls(&mut views, &nulls, NULL_VIEW);

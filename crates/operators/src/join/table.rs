@@ -27,9 +27,9 @@ use super::collector::Collector;
 use super::crew::Crew;
 use super::groups::{Groups, Membership};
 use super::key_forms::KeyForm;
-use super::keys::{KeyColumns, retain_equal};
+use super::keys::{KeyColumns, heads_of_runs, retain_equal};
 use super::packing::Packing;
-use super::picker::Picker;
+use super::picker::{Picker, columns_where};
 use super::slots::{Buckets, DenseSlots, Ranks, Slots};
 use pivotwell_runtime::bits::fill_nulls;
 use pivotwell_runtime::failure::raise;
@@ -223,7 +223,7 @@ impl JoinTable {
         self.mixed
     }
 
-    /// For each of the `entries` of a dictionary of keys, the row that names its group, or [`NO_ROW`].
+    /// For each of some keys, such as the `entries` of a dictionary, the row that names its group, or [`NO_ROW`].
     pub(super) fn lookup_entries(&self, entries: &[ArrayRef]) -> Result<Vec<u32>> {
         let mut found = vec![NO_ROW; entries[0].len()];
         self.lookup(entries, found.len())?.iter().for_each(|(at, row)| found[at] = row as u32);
@@ -233,6 +233,19 @@ impl JoinTable {
     /// Each probe row that has a group, in order, paired with the row that names the group.
     pub(super) fn lookup(&self, keys: &[ArrayRef], rows: usize) -> Result<Pairs> {
         let is_hashed = matches!(self.slots, Slots::Hashed(_));
+        if let [texts] = keys
+            && is_hashed
+            && let Some(heads) = heads_of_runs(texts)
+        {
+            let mut firsts = [texts.clone()];
+            columns_where(&mut firsts, &heads)?;
+            let (found, mut runs) = (self.lookup_entries(&firsts)?, 0);
+            let of_row = |is_head: bool| {
+                runs += usize::from(is_head);
+                found[runs - 1]
+            };
+            return Ok(Pairs::of_found(heads.iter().map(of_row).collect()));
+        }
         let matchable = self.key_columns.matchable_of(keys.iter());
         let Some(matchable) = matchable.filter(|it| is_hashed && it.null_count() > rows / 4) else {
             return self.lookup_all(keys, rows);

@@ -127,3 +127,34 @@ fn a_table_that_several_threads_build_has_each_row_once_in_the_group_of_its_key(
         assert!(!table.is_mixed() && hits.build.iter().map(|it| table.members(it)).eq(&members));
     }
 }
+
+#[tokio::test]
+async fn runs_of_equal_texts_find_what_each_row_would() {
+    use arrow::array::{AsArray, StringViewArray};
+
+    let text = |number: usize| match number % 9 {
+        0 => None,
+        1 => Some(String::new()),
+        _ => Some(format!("{}{}", "long ".repeat(number % 15), number % 400)),
+    };
+    let texts = |all: Vec<Option<String>>| Arc::new(StringViewArray::from_iter(all)) as ArrayRef;
+    let probe = Vec::from_iter((0..4000).map(|row| text(row * row / 30_000 + row / 7)));
+    let build = std::collections::BTreeSet::from_iter((0..600).map(|it| text(it * 7 / 4)));
+    assert!(crate::join::keys::heads_of_runs(&texts(probe.clone())).is_some());
+    for null_safe in [false, true] {
+        let mut trial = Trial::new(
+            JoinKind::Inner,
+            vec![JoinKey { null_safe, ..key(0, 1) }],
+            batch(probe.len(), vec![(0, texts(probe.clone()))]),
+            batch(build.len(), vec![(1, texts(build.iter().cloned().collect()))]),
+        );
+        trial.join.output = vec![ColumnId(0), ColumnId(1)];
+        let mut found = Vec::new();
+        for rows in trial.start().await.drain().await {
+            assert_eq!(rows.column(0), rows.column(1));
+            found.extend(rows.column(0).as_string_view().iter().map(|it| it.map(String::from)));
+        }
+        let matches = |it: &&Option<String>| (null_safe || it.is_some()) && build.contains(it);
+        assert!(found.len() > 1000 && found.iter().eq(probe.iter().filter(matches)));
+    }
+}
