@@ -47,7 +47,7 @@ use super::table::{Grant, OVERHEAD_PER_ROW};
 use super::{Granter, JoinTable, first};
 
 /// So many pairs for each probe row are tested in about the time that a search takes.
-const FEW_PAIRS_PER_PROBE: u64 = 32;
+const FEW_PAIRS_PER_PROBE: u64 = 6;
 /// Sorting a row costs about as much as testing this many pairs.
 const PAIRS_PER_SORTED_ROW: u64 = 8;
 /// Fewer pairs than this take a few milliseconds, which is not worth a change of algorithm.
