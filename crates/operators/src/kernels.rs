@@ -2,6 +2,7 @@
 //! and for `AND` and `OR`, which in DataFusion evaluate what they should guard.
 
 mod decimals;
+mod division;
 mod logic;
 mod moments;
 mod narrow_decimals;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, LikeExpr, Literal};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
@@ -39,6 +40,7 @@ pub fn accelerated(expr: Expr, input: &Schema) -> Result<Expr> {
     })?;
     let rewritten = with_lookups.data.transform_up(|expr| {
         let own = arithmetic(&expr, input)
+            .or_else(|| division(&expr, input))
             .or_else(|| search(&expr, input))
             .or_else(|| part_of_text(&expr, input))
             .or_else(|| cast_of_moment(&expr, input))
@@ -120,6 +122,9 @@ enum Kernel {
     Arithmetic(Operator),
     /// Of an integer, to a decimal that has room for any. Or of a column of decimals, which may be narrow.
     Widen,
+    /// Of an integer, by this constant.
+    Quotient(u64),
+    Remainder(u64),
     /// A cast among dates and timestamps.
     Moment,
     Like {
@@ -158,6 +163,22 @@ fn widening(expr: &Expr, input: &Schema) -> Option<Expr> {
     let types = (cast.expr().data_type(input).ok()?, &data_type);
     let fits = matches!(types, (Int32, Decimal128(10.., 0)) | (Int64, Decimal128(19.., 0)));
     fits.then(|| Arc::new(KernelExpr { kernel: Kernel::Widen, operands, data_type }) as Expr)
+}
+
+fn division(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
+    let pair = expr.downcast_ref::<BinaryExpr>()?;
+    let divisor = match *pair.right().downcast_ref::<Literal>()?.value() {
+        ScalarValue::Int32(Some(divisor @ 2..)) => divisor as u64,
+        ScalarValue::Int64(Some(divisor @ 2..)) => divisor as u64,
+        _ => return None,
+    };
+    let has_same_type = pair.left().data_type(input).ok()? == pair.right().data_type(input).ok()?;
+    let kernel = match pair.op() {
+        Operator::Divide => Kernel::Quotient(divisor),
+        Operator::Modulo => Kernel::Remainder(divisor),
+        _ => return None,
+    };
+    has_same_type.then(|| (kernel, vec![pair.left().clone()]))
 }
 
 fn cast_of_moment(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
@@ -220,6 +241,8 @@ impl PhysicalExpr for KernelExpr {
         let result = match (&self.kernel, &values.collect::<Result<Vec<_>>>()?[..]) {
             (Kernel::Cut(part), [texts]) => part.of_each(&array(texts)?),
             (Kernel::Widen, [integers]) => widen(&array(integers)?, &self.data_type)?,
+            (&Kernel::Quotient(by), [it]) => division::by_constant::<false>(&array(it)?, by),
+            (&Kernel::Remainder(by), [it]) => division::by_constant::<true>(&array(it)?, by),
             (Kernel::Moment, [moments]) => moments::convert(&array(moments)?, &self.data_type)?,
             (Kernel::Like { pieces, negated }, [it]) => text::like(&array(it)?, pieces, *negated),
             (Kernel::PositionOf(wanted), [it]) => text::positions_of_constant(&array(it)?, wanted),

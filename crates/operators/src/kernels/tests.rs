@@ -1,7 +1,6 @@
 //! Random expressions give the same values with our kernels as with DataFusion's.
 
 use arrow::array::{ArrayRef, Decimal128Array, Int32Array, Int64Array, StringViewArray};
-use datafusion::common::ScalarValue;
 use datafusion::functions::{string, unicode};
 use datafusion::physical_expr::expressions::{col, lit};
 use futures::{FutureExt, StreamExt};
@@ -80,6 +79,35 @@ fn decimals_widen_at_every_edge_of_32_and_64_bits() {
         assert_eq!(evaluate_narrow(&own, &rows.unwrap()).ok().map(wide), expected.ok(), "{expr}");
     }
     assert!(answered > 2000);
+}
+
+#[test]
+fn integers_are_divided_by_a_constant_as_by_datafusion() {
+    for seed in 0..3000 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let edges = [2, 3, 1 << 30, i32::MAX.into(), 1 << 62, i64::MAX];
+        let drawn = (random.random::<i64>() >> random.random_range(0..64)).max(2);
+        let divisor = edges.get(seed as usize / 4).copied().unwrap_or(drawn);
+        let mut values = vec![i64::MIN, i64::MAX, i32::MIN.into(), i32::MAX.into(), 0, -1];
+        for _ in 0..20 {
+            let multiple =
+                (random.random::<i64>() >> random.random_range(0..64)) / divisor * divisor;
+            values.extend([-1, 0, 1].map(|it| multiple.wrapping_add(it)));
+        }
+        let long = Int64Array::from_iter(values.into_iter().map(Some).chain([None]));
+        let (column, constant): (ArrayRef, _) = match i32::try_from(divisor) {
+            Ok(short) if seed % 2 == 0 => {
+                (Arc::new(Int32Array::from_unary(&long, |it| it as i32)), lit(short))
+            }
+            _ => (Arc::new(long), lit(divisor)),
+        };
+        let batch = RecordBatch::try_from_iter([("a", column)]).unwrap();
+        let op = [Operator::Divide, Operator::Modulo][seed as usize / 2 % 2];
+        let expr: Expr =
+            Arc::new(BinaryExpr::new(col("a", batch.schema_ref()).unwrap(), op, constant));
+        assert!(accelerated(expr.clone(), batch.schema_ref()).unwrap().is::<KernelExpr>());
+        assert!(assert_same(&expr, &batch));
+    }
 }
 
 #[test]
