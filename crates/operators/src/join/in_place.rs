@@ -10,8 +10,10 @@
 //! chunks' joins. The memory that it needs depends on the size of a chunk, and not of the slice.
 //!
 //! If a chunk's first keys are dense and ascend, the rest of it is not held. The scan reads on to where
-//! those keys are heading, and batches stream through the join, in the cache, until one has a key beyond.
+//! those keys are heading, and batches stream through the join, in the cache. Rows with other keys are
+//! set aside for the next chunk.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -29,9 +31,10 @@ use pivotwell_runtime::exec::{Batches, Exec, HeldRows, Plan};
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::pace::Pace;
 
+use super::ascent::{Ascent, DENSE, room_with_narrow_gaps};
 use super::batches::{batch_memory, compact};
-use super::key_spans::KeySpans;
-use super::{BuildSide, JoinExec};
+use super::key_spans::{KeySpans, keys_within};
+use super::{BuildSide, JoinExec, rows_where};
 use crate::handover::feed;
 use crate::narrow_form::widen_some;
 use crate::runtime_filter::KeyFilter;
@@ -39,14 +42,8 @@ use crate::runtime_filter::KeyFilter;
 /// A chunk takes at most so many bytes, and at most one such share of the memory pool.
 const CHUNK_BYTES: usize = 32 << 20;
 const CHUNKS_IN_POOL: usize = 32;
-/// A chunk with at least so many keys for each value in their spans would let most build rows pass,
-/// so they are not tested one by one.
-const DENSE: f64 = 0.75;
-/// Holding a chunk and testing its keys costs about as much as reading so many columns of all build rows.
-const FILTER_IN_COLUMNS: f64 = 2.0;
-const LEAST_STREAMED_DENSITY: f64 = 1.0 / 3.0;
-/// A forecast is made from such a share of a chunk.
-const TRIALS_IN_CHUNK: usize = 32;
+/// A forecast is made within such a share of a chunk, or not at all.
+const TRIALS_IN_CHUNK: usize = 8;
 /// A task makes no more forecasts after one that expected so many times the rows that came.
 const MOST_OVERSHOOT: usize = 4;
 
@@ -84,16 +81,26 @@ struct Chunks {
 struct Unread {
     /// `None` once it has ended.
     stream: Option<SendableRecordBatchStream>,
-    put_back: Option<RecordBatch>,
-    /// Since the last forecast.
+    /// These come before the stream's.
+    put_back: VecDeque<RecordBatch>,
+    /// The rows that the streaming chunk has met outside its spans, and how many it has taken.
+    set_aside: Vec<RecordBatch>,
     streamed_rows: usize,
+}
+
+impl Unread {
+    /// Returns how many rows the last chunk has streamed.
+    fn begin_chunk(&mut self) -> usize {
+        self.set_aside.drain(..).rev().for_each(|batch| self.put_back.push_front(batch));
+        std::mem::take(&mut self.streamed_rows)
+    }
 }
 
 /// The next batch, in which the `key` is wide.
 async fn next_batch(probe: &Mutex<Unread>, key: usize) -> Result<Option<RecordBatch>> {
     poll_fn(|cx| {
         let mut own = probe.lock();
-        if let Some(batch) = own.put_back.take() {
+        if let Some(batch) = own.put_back.pop_front() {
             return Poll::Ready(Ok(Some(batch)));
         }
         let Some(stream) = &mut own.stream else { return Poll::Ready(Ok(None)) };
@@ -105,23 +112,13 @@ async fn next_batch(probe: &Mutex<Unread>, key: usize) -> Result<Option<RecordBa
     .await
 }
 
-/// The rows that are held for a chunk.
-#[derive(Default)]
-struct Held {
-    batches: Vec<RecordBatch>,
-    spans: KeySpans,
-    rows: usize,
-    /// Those that are not NULL.
-    keys: usize,
-}
-
 impl Chunks {
     /// The rows that the next chunk yields. Those of the one before must have been read.
     async fn join_next(&mut self) -> Result<Option<Batches>> {
         self.reservation.free();
-        let streamed_rows = std::mem::take(&mut self.probe.lock().streamed_rows);
+        let streamed_rows = self.probe.lock().begin_chunk();
         self.forecasts &= streamed_rows >= std::mem::take(&mut self.forecast_rows) / MOST_OVERSHOOT;
-        let (Held { batches, spans, .. }, forecast) = self.read_chunk().await?;
+        let (batches, spans, forecast) = self.read_chunk().await?;
         if batches.is_empty() {
             return Ok(None);
         }
@@ -142,79 +139,67 @@ impl Chunks {
 
     /// Takes batches until there are enough, memory is refused, or the spans of the whole chunk can be
     /// forecast. The batch that was refused is held already, and so is kept.
-    async fn read_chunk(&mut self) -> Result<(Held, Option<Vec<Span>>)> {
+    async fn read_chunk(&mut self) -> Result<(Vec<RecordBatch>, KeySpans, Option<Vec<Span>>)> {
         let most_bytes = match self.context.memory_pool().memory_limit() {
             MemoryLimit::Finite(pool) => CHUNK_BYTES.min(pool / CHUNKS_IN_POOL),
             _ => CHUNK_BYTES,
         };
-        let InPlaceJoinExec { key, chunk_rows, .. } = self.exec;
-        let (mut held, mut first, mut may_forecast) = (Held::default(), None, self.forecasts);
+        let InPlaceJoinExec { key, chunk_rows, ref allowed_keys, ref join, .. } = self.exec;
+        let mut ascent = self.forecasts.then(|| Ascent::new(join.build.schema().fields().len()));
+        let (mut batches, mut spans, mut rows) = (Vec::new(), KeySpans::default(), 0);
         while let Some(batch) = next_batch(&self.probe, key).await? {
             self.pace.tick().await;
-            if !held.spans.add(batch.column(key), &self.exec.allowed_keys) {
-                let join = self.exec.join.counters.counts().join;
-                return Err(raise(Failure::Scattered { join }));
+            let mut own = KeySpans::default();
+            if !own.add(batch.column(key), allowed_keys) {
+                return Err(raise(Failure::Scattered { join: join.counters.counts().join }));
             }
+            let own = own.finish();
+            ascent.iter_mut().for_each(|ascent| ascent.observe(batch.column(key), &own));
+            spans.extend(own);
             let batch = compact(&batch)?;
             let bytes = batch_memory(&batch);
-            held.rows += batch.num_rows();
-            held.keys += batch.num_rows() - batch.column(key).null_count();
-            held.batches.push(batch);
+            rows += batch.num_rows();
+            batches.push(batch);
             if self.reservation.try_grow(bytes).is_err()
                 || self.reservation.size() >= most_bytes
-                || held.rows >= chunk_rows
+                || rows >= chunk_rows
             {
                 break;
             }
-            if let Some(first) =
-                first.filter(|_| may_forecast && held.rows >= chunk_rows / TRIALS_IN_CHUNK)
+            // The build side is to be as large as if all of the chunk were held.
+            let fitting = most_bytes.saturating_mul(rows) / self.reservation.size().max(1);
+            let more_rows = chunk_rows.min(fitting).saturating_sub(rows);
+            if let Some(ascent) =
+                ascent.take_if(|it| it.is_known() || rows >= chunk_rows / TRIALS_IN_CHUNK)
+                && let Some(forecast) = ascent.forecast(&spans, more_rows, allowed_keys)
             {
-                // The build side is as large as if all of the chunk were held.
-                let fitting = most_bytes.saturating_mul(held.rows) / self.reservation.size().max(1);
-                let rows = chunk_rows.min(fitting).saturating_sub(held.rows);
-                if let Some(spans) = self.forecast(&held, first, rows) {
-                    self.forecast_rows = rows;
-                    return Ok((held, Some(spans)));
-                }
-                may_forecast = false;
+                self.forecast_rows = more_rows;
+                return Ok((batches, spans, Some(forecast)));
             }
-            first = first.or(held.spans.greatest().map(|greatest| (greatest, held.rows)));
         }
-        Ok((held, None))
+        Ok((batches, spans, None))
     }
 
-    /// Spans for the `held` keys and for those of so many more `rows`, if the keys are dense and ascend.
-    /// `first` has the greatest key and the count of rows as they were after the first batch.
-    fn forecast(&self, held: &Held, first: (u128, usize), rows: usize) -> Option<Vec<Span>> {
-        let mut spans = held.spans.clone().finish();
-        let columns = self.exec.join.build.schema().fields().len() as f64;
-        let least_density =
-            (1.0 - FILTER_IN_COLUMNS / columns).clamp(LEAST_STREAMED_DENSITY, DENSE);
-        let is_dense = held.keys as f64 >= least_density * room_with_narrow_gaps(&spans);
-        let last = spans.last_mut()?;
-        let growth = Span { least: first.0.max(last.least), most: last.most }.room();
-        if !is_dense || last.most == first.0 || growth < last.room() / 4.0 {
-            return None;
-        }
-        let ahead = growth * rows as f64 / (held.rows - first.1).max(1) as f64;
-        let end = Span { least: last.most, most: last.most };
-        let allowed = self.exec.allowed_keys.iter().find(|allowed| allowed.meets(end))?;
-        last.most = last.most.saturating_add(ahead as u128).min(allowed.most);
-        // Keys that stream are held only against these spans.
-        spans.iter().all(|span| span.is_within_one(&self.exec.allowed_keys)).then_some(spans)
-    }
-
-    /// The next batches, for as long as all their keys lie within `spans`.
+    /// The next rows whose keys lie within `spans`, until enough others have come to fill two batches.
     fn stream_within(&self, spans: Vec<Span>) -> impl Stream<Item = Result<RecordBatch>> + use<> {
-        let key = self.exec.key;
+        let (key, most_aside) = (self.exec.key, 2 * self.context.session_config().batch_size());
         stream::try_unfold((self.probe.clone(), spans), move |(probe, spans)| async move {
-            let Some(batch) = next_batch(&probe, key).await? else { return Ok(None) };
-            if !KeySpans::default().add(batch.column(key), &spans) {
-                probe.lock().put_back = Some(batch);
-                return Ok(None);
+            loop {
+                if probe.lock().set_aside.iter().map(RecordBatch::num_rows).sum::<usize>()
+                    >= most_aside
+                {
+                    return Ok(None);
+                }
+                let Some(mut batch) = next_batch(&probe, key).await? else { return Ok(None) };
+                if let Some(inside) = keys_within(batch.column(key), &spans) {
+                    probe.lock().set_aside.push(compact(&rows_where(&batch, &!&inside)?)?);
+                    batch = rows_where(&batch, &inside)?;
+                }
+                if batch.num_rows() > 0 {
+                    probe.lock().streamed_rows += batch.num_rows();
+                    return Ok(Some((batch, (probe, spans))));
+                }
             }
-            probe.lock().streamed_rows += batch.num_rows();
-            Ok(Some((batch, (probe, spans))))
         })
     }
 }
@@ -241,13 +226,6 @@ async fn filter_of(
     Ok(KeyFilter::build(keys, count).await?.within(spans))
 }
 
-/// How many values lie in `spans`, or in gaps between them too narrow for a scan to skip.
-fn room_with_narrow_gaps(spans: &[Span]) -> f64 {
-    const VALUES_OF_A_PAGE: f64 = 20_000.0;
-    let gaps = spans.windows(2).map(|pair| (pair[1].least - pair[0].most) as f64);
-    spans.iter().map(|span| span.room()).chain(gaps.map(|gap| gap.min(VALUES_OF_A_PAGE))).sum()
-}
-
 impl Exec for InPlaceJoinExec {
     fn schema(&self) -> SchemaRef {
         self.join.schema()
@@ -262,7 +240,12 @@ impl Exec for InPlaceJoinExec {
         let stream = Some(self.join.shape.rows_of(&self.join.probe).execute(0, context.clone())?);
         let chunks = Chunks {
             exec: self.clone(),
-            probe: Arc::new(Mutex::new(Unread { stream, put_back: None, streamed_rows: 0 })),
+            probe: Arc::new(Mutex::new(Unread {
+                stream,
+                put_back: VecDeque::new(),
+                set_aside: Vec::new(),
+                streamed_rows: 0,
+            })),
             forecast_rows: 0,
             forecasts: true,
             reservation: consumer.register(context.memory_pool()),

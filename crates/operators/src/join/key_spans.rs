@@ -1,8 +1,9 @@
 //! Finds a few spans that hold all keys of a batch, so that a join in place reads only those.
 
 use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::buffer::BooleanBuffer;
 use pivotwell_protocol::Span;
-use pivotwell_runtime::bits::fill_nulls;
+use pivotwell_runtime::bits::{bits_into, fill_nulls, where_true};
 use pivotwell_runtime::zones::{ordinal_of_number, ordinal_of_text, signed};
 use pivotwell_snapshot::merge_spans;
 
@@ -65,14 +66,29 @@ impl KeySpans {
         are_allowed
     }
 
-    pub fn greatest(&self) -> Option<u128> {
-        self.0.iter().map(|span| span.most).max()
+    pub fn extend(&mut self, spans: impl IntoIterator<Item = Span>) {
+        self.0.extend(spans);
     }
 
     /// Disjoint, and in ascending order.
     pub fn finish(self) -> Vec<Span> {
         merge_spans(self.0)
     }
+}
+
+/// Which `keys` are NULL or lie in `spans`, which are disjoint and in ascending order. `None` if all.
+pub fn keys_within(keys: &ArrayRef, spans: &[Span]) -> Option<BooleanBuffer> {
+    if KeySpans::default().add(keys, spans) {
+        return None;
+    }
+    let mut inside = Vec::with_capacity(keys.len());
+    for_each_key(keys, |key| inside.push(key.is_within_one(spans)));
+    inside.resize(keys.len() - keys.null_count(), false);
+    let inside = where_true(&inside, |it| it);
+    Some(match keys.nulls() {
+        Some(nulls) => &bits_into(&inside, nulls.inner()) | &!nulls.inner(),
+        None => inside,
+    })
 }
 
 /// The span of the keys in each cell, in 64 bits. `None` unless they are integers that allow that.

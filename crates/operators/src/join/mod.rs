@@ -15,6 +15,7 @@
 //! A broadcast table is built with `JoinTable::build(&join.keys, stream, &crew).await`, once
 //! `JoinTable::memory_needed(join.build.size)` has been reserved.
 
+mod ascent;
 mod batches;
 mod build_rows;
 mod candidates;

@@ -3,6 +3,7 @@
 
 mod bands;
 mod differential;
+mod in_place;
 mod key_forms;
 mod limits;
 mod narrow;
