@@ -1,7 +1,7 @@
 # A stored join index
 
 **Decision.** It is not in the engine. A prototype shows that it takes two thirds to seven eighths off the processor time of a join on a text. But it is a second copy of the truth,
-which every write to either table would have to keep, and that part is not built or tested. PROTOTYPE has the prototype, which is reverted.
+which every write to either table would have to keep, and that part is not built or tested. `a2f31ad4` has the prototype, which is reverted.
 
 ## The prototype
 
