@@ -22,6 +22,9 @@ use crate::plan::{Filling, Join, Origin, Plan, Scan, ScanId, Source, other};
 const MOST_PASSING_A_RANGE: f64 = 0.8;
 /// Testing a row against a range costs about a fortieth of storing it.
 const MOST_OF_A_TESTED_RANGE: f64 = 0.9;
+/// So many keys, with this share of the values between them, are not sent. Their range stands for them.
+const FEWEST_DENSE_KEYS: f64 = 16_384.0;
+const DENSE: f64 = 0.9;
 /// For a mere range of keys, a probe side waits only for a build side that scans this share of its own rows.
 const LONGEST_WAIT_FOR_A_RANGE: f64 = 0.1;
 pub const FEWEST_ROWS_SCANNED: f64 = 50_000.0;
@@ -131,6 +134,11 @@ struct Courier<'a> {
 }
 
 impl Offer<'_> {
+    /// Whether its keys are many, and their range would drop nearly all the rows that they would.
+    fn is_dense(&self) -> bool {
+        self.distinct >= FEWEST_DENSE_KEYS.max(DENSE * self.span.room())
+    }
+
     /// The least share of the rows that may pass it on `column`, and the share that is expected to.
     fn passing(&self, estimates: &Estimates, column: ColumnId) -> (f64, f64) {
         let tested = estimates.domain(column, self.rows.0 as f64);
@@ -261,7 +269,9 @@ impl Courier<'_> {
             Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. })
                 if !scan.is_copied || above.has_split =>
             {
-                let taken = self.offer_keys(offer, scan, column, above.fate)
+                let is_dense = offer.is_dense() && !estimates.is_row_position(column);
+                let taken = is_dense && self.offer_span(offer, scan, column, Fate::Stored)
+                    || self.offer_keys(offer, scan, column, above.fate)
                     || self.offer_span(offer, scan, column, above.fate);
                 offer
                     .tables
