@@ -51,15 +51,25 @@ fn main() -> ExitCode {
 }
 
 fn faults(cluster: &mut Cluster, figures: &mut Figures, kind: Kind, gap: u32, fault: Fault) {
-    let calm = Cluster::of(cluster.setup, cluster.hardware).alone(kind).took;
+    let (setup, hardware) = (cluster.setup, cluster.hardware);
+    let calm = std::thread::spawn(move || Cluster::of(setup, hardware).alone(kind).took);
     // A machine that takes another's place comes last, so the first is always the oldest.
     let victim = |n| if matches!(fault, Fault::Replace) { 0 } else { n as usize };
     let faults =
         (1..MOST_FAULTS).map(|n| (Duration::from_secs((gap * n).into()), victim(n), fault));
     let Ended { took, costs, .. } = cluster.alone_with(kind, faults);
+    let calm = calm.join().expect("the calm run ends");
     note(figures, "calm: seconds", calm.as_secs_f64());
     note(figures, "over calm", took.div_duration_f64(calm));
     note(figures, "% of work repeated", 100.0 * costs.cpu_discarded.div_duration_f64(costs.cpu));
+    let Some(profile) = cluster.profile() else { return };
+    for it in profile.breakdown.discards {
+        note(figures, format!("{}: seconds", it.reason), it.cpu_seconds);
+    }
+    for it in profile.timeline.stages {
+        note(figures, format!("{} {:.20}: ends", it.id, it.title), it.ended);
+        note(figures, format!("{} {:.20}: tasks", it.id, it.title), it.attempts as f64);
+    }
 }
 
 fn crowd(cluster: &mut Cluster, figures: &mut Figures, count: u32) {

@@ -1,13 +1,13 @@
 //! Bounds the time of attempts, and so what a fault can cost.
 //!
-//! A lost holder ends every attempt that is reading from it. So a slice that would take longer than the
+//! A lost holder holds up every attempt that reads from it, and ends some. So a slice that would take longer than the
 //! cluster's faults allow is divided before it starts, going by the slot time that others of its stage
 //! have had. Where faults are frequent, a running attempt that turns out far too long is given up for that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pivotwell_planner::counted_work;
+use pivotwell_planner::{Tie, counted_work};
 use pivotwell_protocol::profile::DiscardReason;
 use pivotwell_protocol::{AttemptId, Counts, StageId, WorkerId};
 
@@ -90,7 +90,7 @@ impl StageEntry {
     /// The seconds that `slice` should take.
     fn aim(&self, cx: &Context<'_>, slice: usize) -> f64 {
         let calm = SHARE_OF_CALM / cx.workers.faults_a_second(cx.now);
-        if self.stage.scan.is_some() {
+        if self.stage.scan.is_some() || self.tie() == Some(Tie::Input) {
             // It is lost only with its own worker, and each further slice is one more output to gather.
             let workers = cx.workers.count().div_ceil(FEW_WORKERS) as f64;
             return (calm * workers).clamp(SHORTEST_AIM, LONGEST_AIM_OF_A_SCAN);

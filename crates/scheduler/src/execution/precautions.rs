@@ -66,7 +66,7 @@ impl QueryExecution {
             for (exchange, loss) in self.ledger.costs_of_a_loss(workers, slots) {
                 if needed.contains(&exchange)
                     && !self.ledger.is_written_by_a_relay(exchange)
-                    && self.is_worth_copying(cx, exchange, loss)
+                    && self.is_worth_copying(cx, exchange, loss, workers)
                 {
                     self.ledger.want_replicas(exchange, |_| true);
                 }
@@ -74,13 +74,20 @@ impl QueryExecution {
         }
     }
 
-    /// A query is expected to go on for as long as it has run, with an equal share of the slots.
-    fn is_worth_copying(&self, cx: &Context<'_>, exchange: ExchangeId, loss: Duration) -> bool {
+    /// A query is expected to go on for as long as it has run, with an equal share of the slots. With copies,
+    /// each loss of one of the `workers` still costs new ones, for its outputs and for its replicas.
+    fn is_worth_copying(
+        &self,
+        cx: &Context<'_>,
+        exchange: ExchangeId,
+        loss: Duration,
+        workers: u32,
+    ) -> bool {
         let Some((bytes, outputs)) = self.ledger.size_so_far(exchange) else { return false };
         let copying = COPYING_A_BYTE.mul_f64(bytes.0 as f64) + COPYING_AN_OUTPUT * outputs as u32;
         // Time in the queue, or behind a client that does not read, says nothing of the work to come.
         let losses = cx.workers.expected_losses(self.age(cx.now).min(self.service), cx.now);
-        loss.mul_f64(losses) > copying
+        loss.saturating_sub(2 * copying / workers).mul_f64(losses) > copying
     }
 
     /// Whether the query would have to repeat any work if the draining `worker` left now.

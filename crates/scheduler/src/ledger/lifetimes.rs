@@ -11,6 +11,9 @@ use super::{Dismissed, ExchangeEntry, Ledger, OutputEntry, SliceState, StageEntr
 /// The holder of an output that was deleted to make room.
 pub const DROPPED: WorkerId = WorkerId(u32::MAX - 1);
 
+/// A disk has three neighbours on each side, which share its files.
+const HOLDERS_OF_A_SHARE: u32 = 6;
+
 impl ExchangeEntry {
     /// The output counts as lost from now on. Returns its copies, for their workers to delete.
     pub(super) fn drop_output(&mut self, position: usize) -> Dismissed {
@@ -109,7 +112,8 @@ impl Ledger {
 
     /// The slot time that each exchange would cost if one of so many `workers` were lost. That worker's
     /// share of each earlier stage is made again, back to the scans or to an exchange that has replicas.
-    /// Each such stage holds all `slots` up for at least the time of one slice.
+    /// Each such stage holds all `slots` up for at least the time of one slice, and a scan for as long as the
+    /// few workers need that have the same files.
     ///
     /// A recursion has thousands of stages, so this takes one pass, in which writers come before their
     /// readers. A stage that is reached in two ways counts twice, up to the cost of all stages so far.
@@ -117,11 +121,15 @@ impl Ledger {
         let (mut costs, mut counted) = (BTreeMap::new(), BTreeSet::new());
         let mut so_far = Duration::ZERO;
         let lacks_replicas = |id: &&_| self.exchanges.get(id).is_some_and(|it| !it.has_replicas);
-        for StageEntry { stage, timing, reads, .. } in
+        for StageEntry { stage, timing, reads, slices, .. } in
             self.stages.values().filter(|it| it.copying.is_none())
         {
             let written = stage.fragment.sink.exchange;
-            let own = (timing.busy / workers).max(timing.busy / timing.commits.max(1) * slots);
+            // Slices that have committed again count once.
+            let each = timing.busy / timing.commits.max(1);
+            let share = each * timing.commits.min(slices.len() as u32) / workers;
+            let able = if stage.scan.is_some() { workers.min(HOLDERS_OF_A_SHARE) } else { workers };
+            let own = (share * workers / able).max(each * slots);
             let inputs =
                 reads.iter().filter(lacks_replicas).filter(|id| counted.insert((written, **id)));
             let earlier: Duration = inputs.filter_map(|id| costs.get(id)).sum();
