@@ -12,7 +12,8 @@
 //!
 //! When outputs move, a reader keeps those that it has whole and asks the new holders for the rest.
 //! It never takes one output from two attempts. In the middle of one it reads on, and if that holder
-//! stalls it fails, so that its attempt is made again.
+//! stalls it fails, so that its attempt is made again. An output that is lost comes last, once it has been
+//! made again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -33,8 +34,8 @@ use futures::stream::{BoxStream, SelectAll};
 use futures::{Stream, StreamExt, ready};
 use parking_lot::Mutex;
 use pivotwell_protocol::{
-    AttemptId, Blocks, ExchangeId, Failure, Manifest, OpenReply, QueryId, ReadPace, Route, Rows,
-    Sink, StalledReader,
+    AttemptId, Blocks, ExchangeId, Failure, LEAST_WAIT_FOR_A_LOST_OUTPUT, Manifest, NOWHERE,
+    OpenReply, QueryId, ReadPace, Route, Rows, Sink, Stall, StalledReader,
 };
 
 use super::cursor::Cursor;
@@ -175,6 +176,8 @@ impl ExchangeReadExec {
             local: VecDeque::new(),
             cursor: None,
             waiting: VecDeque::new(),
+            lost: Vec::new(),
+            lacks_lost_since: None,
             fetching: SelectAll::new(),
             sources_version: self.reader.sources.version(),
             pace: ReadPace::default(),
@@ -223,6 +226,9 @@ struct Reading {
     local: VecDeque<Request>,
     cursor: Option<Cursor>,
     waiting: VecDeque<Request>,
+    /// For the outputs that are [`NOWHERE`], and since when it has had nothing else to read.
+    lost: Vec<Request>,
+    lacks_lost_since: Option<Instant>,
     fetching: SelectAll<Fetch>,
     /// Of the moves that the requests have followed.
     sources_version: usize,
@@ -253,6 +259,7 @@ impl Reading {
             requests.extend(parts.into_iter().map(request));
         }
         self.local.extend(requests.extract_if(.., |request| *request.holder == **address));
+        self.lost.extend(requests.extract_if(.., |request| request.holder == NOWHERE));
         let first = turn.fetch_add(1, Ordering::Relaxed) % requests.len().max(1);
         requests.rotate_left(first);
         self.waiting.extend(requests);
@@ -263,9 +270,10 @@ impl Reading {
         let (sources, mut again) = (&self.reader.sources, Vec::new());
         let version = sources.version();
         if std::mem::replace(&mut self.sources_version, version) != version {
-            again.extend(self.waiting.drain(..));
+            again.extend(self.waiting.drain(..).chain(self.lost.drain(..)));
             for fetch in self.fetching.iter_mut() {
-                fetch.has_moved = sources.have_mostly_moved(&fetch.receiver.parts_left());
+                // For fewer it is not worth dropping a reply, with all that its holder has sent ahead.
+                fetch.has_moved = sources.share_moved(&fetch.receiver.parts_left()) >= 0.5;
             }
         }
         if version > 0 && self.fetching.iter().any(Fetch::may_be_left) {
@@ -313,9 +321,21 @@ impl Reading {
                 let Request { query, holder, .. } = fetch.receiver.request();
                 Some(StalledReader { query: *query, attempt, holder: holder.clone(), stall })
             }
+            None if self.fetching.is_empty() => {
+                let since = *self.lacks_lost_since.get_or_insert_with(Instant::now);
+                let stall = Stall { waited: since.elapsed(), is_lagging: false };
+                if stall.waited > since - began + LEAST_WAIT_FOR_A_LOST_OUTPUT {
+                    return Err(Failure::InputMoved);
+                }
+                let query = self.lost.first().map(|it| it.query);
+                query.map(|query| StalledReader { query, attempt, holder: NOWHERE.into(), stall })
+            }
             None => None,
         };
         self.waiter.get_or_insert_with(|| sources.new_waiter()).wait(cx.waker(), stalled);
+        if sources.version() != self.sources_version {
+            cx.waker().wake_by_ref();
+        }
         Ok(())
     }
 
@@ -370,7 +390,9 @@ impl Reading {
                 Poll::Ready(None) if !self.waiting.is_empty() => continue,
                 idle => match self.next_local()? {
                     Some(rows) => vec![rows],
-                    None if idle.is_ready() => return Poll::Ready(Ok(self.merger.rest())),
+                    None if idle.is_ready() && self.lost.is_empty() => {
+                        return Poll::Ready(Ok(self.merger.rest()));
+                    }
                     None => {
                         // A slow holder must not keep this worker's runs from being evicted.
                         if self.cursor.take().is_some() {
@@ -433,14 +455,17 @@ impl Stream for Fetch {
     type Item = Result<Arrival, Failure>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let Self { receiver, frames, buffer_bytes, reply, .. } = &mut *self;
+        let Self { receiver, frames, buffer_bytes, reply, has_moved } = &mut *self;
         if receiver.has_ended() {
             return Poll::Ready(None);
         }
         while !receiver.has_ended() {
-            let frame =
-                ready!(frames.poll_next_unpin(cx)).ok_or_else(|| receiver.cut_short())??;
-            if let Some(rows) = receiver.decode(&frame)? {
+            let frame = ready!(frames.poll_next_unpin(cx)).ok_or_else(|| receiver.cut_short());
+            let rows = frame.flatten().and_then(|frame| receiver.decode(&frame));
+            // The coordinator knows of that holder's trouble already.
+            if let Some(rows) =
+                rows.map_err(|it| if *has_moved { Failure::InputMoved } else { it })?
+            {
                 return Poll::Ready(Some(Ok(Arrival::Rows(rows, Arc::clone(reply)))));
             }
         }
@@ -466,8 +491,6 @@ impl Exec for ExchangeReadExec {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::Stall;
-
     use super::*;
 
     const POLL: Duration = Duration::from_millis(50);

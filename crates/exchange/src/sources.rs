@@ -51,6 +51,8 @@ impl Sources {
         let mut known = self.moves.write();
         moves.into_iter().for_each(|moved| known.add(moved));
         self.version.fetch_add(1, Ordering::Release);
+        drop(known);
+        self.waiters.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.waker.wake());
     }
 
     /// At most one for each attempt. It also wakes all waiting readers, which have no timer of their
@@ -76,15 +78,14 @@ impl Sources {
         waiter
     }
 
-    /// Whether at least half of these outputs have moved. For fewer it is not worth dropping a reply,
-    /// with all that its holder has sent ahead.
-    pub(super) fn have_mostly_moved(&self, parts: &[Part]) -> bool {
+    /// The share of these outputs that have moved.
+    pub(super) fn share_moved(&self, parts: &[Part]) -> f64 {
         let (moves, mut all, mut moved) = (self.moves.read(), 0, 0);
         for Part { exchange, outputs, .. } in parts {
             all += outputs.len();
             moved += outputs.iter().filter(|it| moves.follow(*exchange, it.0).is_some()).count();
         }
-        moved > 0 && 2 * moved >= all
+        moved as f64 / all.max(1) as f64
     }
 
     /// Divides `parts`, which were with `holder`, among the holders that have them now.

@@ -180,11 +180,18 @@ pub struct Move {
     pub rows: Rows,
 }
 
+/// The holder of an output that is lost for good, and is being made again. A reader that needs the output
+/// waits for its next [`Move`].
+pub const NOWHERE: &str = "";
+/// It waits for as long as it had worked and this much more, and then fails with [`Failure::InputMoved`].
+pub const LEAST_WAIT_FOR_A_LOST_OUTPUT: Duration = Duration::from_secs(1);
+
 /// All the moves of one query that a worker has been told of.
 #[derive(Debug, Default)]
 pub struct Moves(BTreeMap<(ExchangeId, AttemptId), Move>);
 
 impl Moves {
+    /// A move to [`NOWHERE`] keeps its attempt, and the next one takes its place.
     pub fn add(&mut self, moved: Move) {
         // An output may move back to where it was, which must not make a circle.
         self.0.remove(&(moved.exchange, moved.to));
@@ -194,7 +201,7 @@ impl Moves {
     /// The move that leads to where the output is now, if it has moved.
     pub fn follow(&self, exchange: ExchangeId, attempt: AttemptId) -> Option<&Move> {
         let next = |attempt| self.0.get(&(exchange, attempt));
-        std::iter::successors(next(attempt), |moved| next(moved.to)).last()
+        std::iter::successors(next(attempt), |it| next(it.to).filter(|_| it.to != it.from)).last()
     }
 }
 

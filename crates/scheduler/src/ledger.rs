@@ -61,6 +61,8 @@ pub struct Ledger {
     replaced: VecDeque<(AttemptId, FirstSource)>,
     /// Each change of an output's source that running readers may follow, in order.
     moves: Vec<Move>,
+    /// Readers have been told to wait for some lost output.
+    pub has_awaited: bool,
     /// The slot time of all that each worker has committed.
     work_on: BTreeMap<WorkerId, Duration>,
     next_attempt: AttemptId,
@@ -178,6 +180,8 @@ pub struct OutputEntry {
     pub replica: Option<Replica>,
     /// It has had a replica since its commit, so `attempt` may be a copier's.
     pub was_copied: bool,
+    /// Running readers have been told to wait until it has been made again.
+    pub is_awaited: bool,
     /// Replicas that are not in use and may still exist, as on a worker that is only silent.
     pub standby: Vec<Replica>,
 }
@@ -524,6 +528,7 @@ impl Ledger {
                 rows: output.size.rows,
                 replica: None,
                 was_copied: false,
+                is_awaited: false,
                 standby: Vec::new(),
             };
             match is_second_source {
@@ -553,7 +558,7 @@ impl Ledger {
                 exchange.lost.remove(&position);
                 exchange.unattended.remove(&position);
                 exchange.unwanted.remove(&position);
-                if is_second_source {
+                if is_second_source || before.is_awaited {
                     let moved = exchange.outputs[position].moved(output.exchange, before.attempt);
                     self.moves.push(moved);
                 }

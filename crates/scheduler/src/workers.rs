@@ -72,6 +72,8 @@ pub struct Worker {
     pub(crate) stalled_readers: Vec<StalledReader>,
     /// The query of each of those that waits for a holder which is known to be late. They need no slot.
     pub(crate) held_up: Vec<QueryId>,
+    /// So many of those wait for an output to be made again, which may need their slots.
+    awaiting_lost: usize,
     /// The bytes of outputs that it has lately served.
     sent: Fading<10>,
     /// How many peers it does not reach directly.
@@ -182,7 +184,8 @@ impl Worker {
 
     /// Whether it has a slot that no task wants.
     pub fn is_idle(&self) -> bool {
-        self.running.len() as u32 + self.running_for_others < self.hello.slots.max(1)
+        let wanting = self.running.len().saturating_sub(self.awaiting_lost);
+        wanting as u32 + self.running_for_others < self.hello.slots.max(1)
     }
 
     pub(crate) fn silence(&self, now: Duration) -> Duration {
@@ -419,6 +422,7 @@ impl Workers {
                 resting: false,
                 stalled_readers: Vec::new(),
                 held_up: Vec::new(),
+                awaiting_lost: 0,
                 sent: Fading::default(),
                 broken_links: 0,
                 detours: Vec::new(),
@@ -649,8 +653,14 @@ impl Workers {
         now: Duration,
     ) {
         let is_late = |holder| self.silent.contains(&holder) || self.rests.is_resting(holder, now);
-        let held_up = stalled.iter().filter(|it| self.at(&it.holder).is_some_and(is_late));
+        let is_lost = |it: &&StalledReader| it.holder == pivotwell_protocol::NOWHERE;
+        let held_up =
+            stalled.iter().filter(|it| is_lost(it) || self.at(&it.holder).is_some_and(is_late));
         let held_up = held_up.map(|it| it.query).collect();
+        let awaiting_lost = stalled.iter().filter(is_lost).count();
+        if self.all.get(&id).is_some_and(|it| it.awaiting_lost != awaiting_lost) {
+            self.update(id, |worker| worker.awaiting_lost = awaiting_lost);
+        }
         let Some(worker) = self.all.get_mut(&id) else { return };
         (worker.stalled_readers, worker.held_up) = (stalled.to_vec(), held_up);
         if sent.0 > 0 {

@@ -53,6 +53,7 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
         "a relay ran",
         "a reader waited for a slow holder",
         "a reader waited for a silent holder",
+        "a reader waited for a lost output",
         "an output moved while a reader waited",
         "a read went through a third worker",
         "a read went through the coordinator",

@@ -4,7 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::executor::{block_on, block_on_stream};
-use pivotwell_protocol::Move;
+use pivotwell_protocol::{Move, NOWHERE};
 
 use super::*;
 use crate::Sources;
@@ -98,4 +98,40 @@ fn a_stalled_reader_keeps_the_outputs_that_it_has_whole() {
 #[test]
 fn a_reader_that_stalls_in_the_middle_of_an_output_fails_rather_than_mix_two_attempts() {
     assert_eq!(read_past_a_stall(&[90_000], 2).map(|it| it.len()), Err(Failure::InputMoved));
+}
+
+/// All outputs of holder 1 are lost once it has sent so many `frames`, and are made again if `again`.
+fn read_past_a_loss(sizes: &[i64], frames: usize, again: bool) -> Result<Vec<i64>, Failure> {
+    let ((cluster, mut moves), sources) = (with_second_sources(sizes, 2), Arc::default());
+    let (mut stream, mut read) = (begin(&cluster, &sources, frames), Vec::new());
+    let lost = moves.iter().map(|it| Move { to: it.from, holder: NOWHERE.into(), ..it.clone() });
+    let mut lost = Vec::from_iter(lost);
+    loop {
+        match block_on(async { futures::poll!(stream.next()) }) {
+            Poll::Ready(None) => return Ok(sorted(read)),
+            Poll::Ready(Some(batch)) => read.extend(ids(&batch.map_err(|it| find(&it).unwrap())?)),
+            Poll::Pending if !lost.is_empty() => sources.add_moves(std::mem::take(&mut lost)),
+            Poll::Pending
+                if again && sources.stalled_readers().iter().any(|it| it.holder == NOWHERE) =>
+            {
+                sources.add_moves(std::mem::take(&mut moves));
+            }
+            Poll::Pending => std::thread::sleep(Duration::from_millis(20)),
+        }
+    }
+}
+
+#[test]
+fn a_reader_waits_for_lost_outputs_and_keeps_those_that_it_has_whole() {
+    for frames in [0, 1, 2] {
+        assert!(read_past_a_loss(&[900; 100], frames, true) == Ok(all(0..90_000)), "{frames}");
+    }
+}
+
+#[test]
+fn a_reader_never_ends_without_a_lost_output_or_with_parts_of_two() {
+    for (sizes, again) in [(&[900; 100][..], false), (&[90_000], true)] {
+        let read = read_past_a_loss(sizes, 2, again);
+        assert_eq!(read.map(|it| it.len()), Err(Failure::InputMoved));
+    }
 }

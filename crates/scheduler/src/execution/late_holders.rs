@@ -139,6 +139,10 @@ impl QueryExecution {
         }
         let replaced = self.ledger.drop_replaced();
         self.dismiss(cx, replaced, DiscardReason::InputLost);
+        self.tell_moves(cx);
+    }
+
+    pub(super) fn tell_moves(&mut self, cx: &mut Context<'_>) {
         if let moves @ [_, ..] = self.ledger.moves() {
             for attempt in self.ledger.attempts().values() {
                 self.deployment.tell_moves(cx, attempt.worker, self.term.query, moves);
@@ -183,7 +187,7 @@ impl QueryExecution {
         self.ensure_inputs_of(cx, stages);
     }
 
-    fn ensure_inputs_of(&mut self, cx: &mut Context<'_>, stages: BTreeSet<StageId>) {
+    pub(super) fn ensure_inputs_of(&mut self, cx: &mut Context<'_>, stages: BTreeSet<StageId>) {
         for stage in stages {
             // The query may have started over for the sake of another of them.
             if self.ledger.stages().contains_key(&stage) {

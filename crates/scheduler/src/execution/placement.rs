@@ -95,8 +95,10 @@ impl QueryExecution {
 
     /// How many tasks it may send a worker whose slots are full. Readers that have yet to find their
     /// holder late may have all the usual places, so there is one more for the first second source.
+    /// So may readers that wait for a lost output.
     pub fn most_beside_slots(&self) -> usize {
-        1 + usize::from(self.stalls.does_without_any() && !self.ledger.runs_a_second_source())
+        let relieves = self.stalls.does_without_any() && !self.ledger.runs_a_second_source();
+        1 + usize::from(relieves || self.ledger.has_awaited)
     }
 
     /// What holds an admitted query up.
@@ -273,9 +275,12 @@ impl QueryExecution {
             false => None,
         };
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
-        // A second source waits there too, or the readers that it is to relieve would take each place.
+        // A slice that runs again waits there too, or the readers that wait for it would take each place.
         let extra = match self.ledger.first_holder(stage, first) {
             Some(_) => self.most_beside_slots(),
+            None if self.ledger.has_awaited && self.ledger.has_committed(&entry.slices[first]) => {
+                self.most_beside_slots()
+            }
             None => usize::from(
                 entry.backlog() > cx.workers.slots() as usize || is_early || is_copier(stage),
             ),

@@ -2,7 +2,7 @@
 //!
 //! The attempts of a worker that has left are made again elsewhere at once. Its outputs are recomputed
 //! when a waiting slice needs them, from their lineage: the fragment and the slice that they were
-//! committed under. For a worker that is only late, see [`super::late_holders`].
+//! committed under. A running reader that has done more work than that takes waits for them. For a worker that is only late, see [`super::late_holders`].
 //!
 //! A broken link is not seen here, since a read goes round it. An output is called unreadable only
 //! when no node that was asked could get it from its holder.
@@ -253,7 +253,29 @@ impl QueryExecution {
         self.trace.expenses.blame(worker, DiscardReason::WorkerLeft);
         self.stalls.forget(worker);
         self.abandon_where(cx, DiscardReason::WorkerLeft, |_, attempt| attempt.worker == worker);
-        self.lose_outputs(cx, worker, Loss::Gone);
+        let moved = self.ledger.lose_outputs(worker, Loss::Gone);
+        let others = self.ledger.await_again(&moved);
+        self.stop_readers(cx, &others);
+        // A reader that has only just begun would keep its place and its memory for little gain.
+        let (awaited, mut stages) = (self.ledger.those_of(&moved, |lost, _| lost), BTreeSet::new());
+        let soonest = self.time_of_a_writer(&awaited);
+        for (id, attempt) in self.readers_of(&awaited) {
+            match cx.now - attempt.started_at > soonest {
+                true => _ = stages.insert(attempt.stage),
+                false => _ = self.abandon(cx, id, DiscardReason::InputLost),
+            }
+        }
+        self.ensure_inputs_of(cx, stages);
+        self.tell_moves(cx);
+    }
+
+    /// The longest that a usual slice has taken in the stages that wrote these outputs.
+    fn time_of_a_writer(&self, outputs: &Moved) -> Duration {
+        let writers = outputs.iter().flat_map(|(id, positions)| {
+            positions.iter().map(move |&at| self.ledger.exchanges()[id].outputs[at].stage)
+        });
+        let timings = writers.map(|stage| &self.ledger.stage(stage).timing);
+        timings.map(|it| it.busy / it.commits.max(1)).max().unwrap_or_default()
     }
 
     /// Marks the outputs of `holder` as lost, and stops their readers.
@@ -321,6 +343,7 @@ impl QueryExecution {
                 return;
             }
         }
+        let given_up = self.ledger.those_of(&given_up, |_, is_awaited| !is_awaited);
         if !given_up.is_empty() {
             self.stop_readers(cx, &given_up);
         }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{AttemptId, ExchangeId, StageId, WorkerId};
+use pivotwell_protocol::{AttemptId, ExchangeId, Move, NOWHERE, StageId, WorkerId};
 
 use super::replicas::Outputs;
 use super::{Dismissed, Ledger, OutputEntry, SliceState};
@@ -64,6 +64,38 @@ impl Ledger {
             }
         }
         moved
+    }
+
+    /// The holder of the `moved` outputs has left for good. Has running readers wait for those that will be
+    /// made again to the same effect. Returns the others, whose readers must stop.
+    pub fn await_again(&mut self, moved: &Moved) -> Moved {
+        let mut others = Moved::new();
+        for (&id, positions) in moved {
+            let exchange = self.exchanges.entry(id).or_default();
+            for &position in positions {
+                let output = &mut exchange.outputs[position];
+                let writer = &self.stages[&output.stage];
+                if !writer.stage.repeatable || writer.is_result() {
+                    others.entry(id).or_default().insert(position);
+                } else if exchange.lost.contains(&position) {
+                    (output.is_awaited, self.has_awaited) = (true, true);
+                    let moved = output.moved(id, output.attempt);
+                    self.moves.push(Move { holder: NOWHERE.into(), ..moved });
+                }
+            }
+        }
+        others
+    }
+
+    /// Those of the `moved` outputs that are `chosen`, given whether each is lost and whether it is awaited.
+    pub fn those_of(&self, moved: &Moved, chosen: impl Fn(bool, bool) -> bool) -> Moved {
+        let those = moved.iter().filter_map(|(&id, positions)| {
+            let entry = self.exchanges.get(&id)?;
+            let is_chosen =
+                |at: &usize| chosen(entry.lost.contains(at), entry.outputs[*at].is_awaited);
+            Some((id, BTreeSet::from_iter(positions.iter().copied().filter(is_chosen))))
+        });
+        those.filter(|it| !it.1.is_empty()).collect()
     }
 
     /// Makes the lost outputs of `holder` readable again, but for those that have been given up.

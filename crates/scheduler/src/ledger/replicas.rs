@@ -376,6 +376,7 @@ impl Ledger {
             }
             let mut copy = output.standby.swap_remove(usable);
             copy.change_places(output);
+            output.is_awaited = false;
             self.moves.push(output.moved(exchange, copy.attempt));
             output.standby.extend(Some(copy).filter(|replaced| !back(replaced.holder)));
             entry.published.amend();

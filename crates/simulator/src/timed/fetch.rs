@@ -1,12 +1,13 @@
 //! One attempt's calls to the holders of its input.
 //!
 //! The limits are those of `reader.rs` in the exchange crate, which a pure crate cannot link. A reader
-//! uses a reply only once it is whole, so it can always turn to another holder, and loses what it had.
+//! uses a reply only once it is whole, so it can turn to another holder, and loses what it had. But if a
+//! holder dies in the middle of a reply, the attempt fails, as a real one would.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use pivotwell_protocol::{AttemptId, ExchangeId, Moves, OpenReply, ReadPace, Stall};
+use pivotwell_protocol::{AttemptId, ExchangeId, Moves, NOWHERE, OpenReply, ReadPace, Stall};
 
 const CALLS_AT_ONCE: usize = 8;
 /// A reader with more holders than this calls so many at once.
@@ -33,6 +34,8 @@ pub struct Fetch {
     unread: VecDeque<OpenReply>,
     read: usize,
     pace: ReadPace,
+    /// The holders that have outputs which it needs, and which are being made again.
+    gone: Vec<usize>,
 }
 
 impl Fetch {
@@ -88,11 +91,22 @@ impl Fetch {
         self.pace.stall(open.map(|it| (it.1.holder, it.2)), now - self.began)
     }
 
+    /// For how long it has needed nothing but lost outputs.
+    pub fn wait_for_lost(&self, now: Duration) -> Option<Duration> {
+        let is_lost = |it: &(_, Request, _)| self.gone.contains(&it.1.holder);
+        let stall =
+            (!self.gone.is_empty() && self.open.iter().all(is_lost)).then(|| self.stall(now));
+        Some(stall??.1.waited)
+    }
+
     /// Turns to the new holders of moved outputs. Returns the open calls that it has dropped. A
     /// new one costs its holder `call`.
     pub fn follow(&mut self, moves: &Moves, call: f64) -> Vec<(usize, usize)> {
         let new_holder = |it: &(_, _)| moves.follow(it.0, it.1)?.holder.parse().ok();
         let moved = |it: &Request| it.outputs.iter().filter_map(new_holder).count();
+        let is_lost = |it: &(_, _)| moves.follow(it.0, it.1).is_some_and(|it| it.holder == NOWHERE);
+        let all = self.waiting.iter().chain(self.open.iter().map(|it| &it.1));
+        self.gone = all.filter(|it| it.outputs.iter().any(is_lost)).map(|it| it.holder).collect();
         let mut again: Vec<_> = self.waiting.extract_if(.., |it| moved(it) > 0).collect();
         let mut dropped = Vec::new();
         let is_left = |it: &mut (_, Request, _)| 2 * moved(&it.1) >= it.1.outputs.len().max(1);

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use pivotwell_protocol::{
     AttemptId, AttemptUsage, Bytes, Counts, DiskId, Failure, Finished, Heartbeat, Hello,
-    JoinCounts, LONGEST_WAIT_FOR_A_TURN, Mount, Order, Pace, Precedence, QueryId, Report, Rows,
-    StageId, StalledReader, StepUsage, Task, TrafficUsage, Usage, WorkerId,
+    JoinCounts, LEAST_WAIT_FOR_A_LOST_OUTPUT, LONGEST_WAIT_FOR_A_TURN, Mount, NOWHERE, Order, Pace,
+    Precedence, QueryId, Report, Rows, StageId, StalledReader, StepUsage, Task, TrafficUsage,
+    Usage, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
@@ -92,6 +93,8 @@ struct Attempt {
     reported: Duration,
     fetch: Fetch,
     waits_since: Duration,
+    /// It has given up on an input, and was not cancelled.
+    lacks_input: bool,
     finished: Finished,
 }
 
@@ -136,6 +139,11 @@ pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events:
     }
     for (holder, attempt, number) in dropped {
         all[holder].serving.retain(|call| (call.attempt, call.number) != (attempt, number));
+    }
+    let dead = all.iter().filter(|it| it.is_dead()).flat_map(|it| &it.serving);
+    let cut_short = dead.filter(|it| !it.is_for_files && it.left < it.work);
+    for (reader, attempt) in Vec::from_iter(cut_short.map(|it| (it.reader, it.attempt))) {
+        all[reader].give_up(attempt);
     }
     // A stored file has other copies, which are taken to answer at once.
     for absent in all.iter_mut().filter(|it| now < it.paused_until && !it.serving.is_empty()) {
@@ -225,6 +233,11 @@ impl Machine {
             self.dropped.extend(it.fetch.open_calls().map(|(holder, call)| (holder, it.id, call)));
             self.cancelled.push(it);
         }
+    }
+
+    fn give_up(&mut self, attempt: (QueryId, AttemptId)) {
+        self.attempts.iter_mut().for_each(|it| it.lacks_input |= it.id == attempt);
+        self.cancel(|id| id == attempt);
     }
 
     pub fn start(&mut self, task: Task, case: Option<&mut Case>, now: Duration) {
@@ -352,12 +365,24 @@ impl Machine {
                 self.meter.scanned_until = now;
             }
             let usage = Box::new(it.usage(self.traffic.remove(&query).unwrap_or_default()));
-            let outcome = if has_finished { Ok(it.finished) } else { Err(Failure::Cancelled) };
+            let outcome = match has_finished {
+                true => Ok(it.finished),
+                false if it.lacks_input => Err(Failure::InputMoved),
+                false => Err(Failure::Cancelled),
+            };
             send(Report::Ended { query, attempt, outcome, usage });
         }
         let since_beat = (now.as_millis() + u128::from(self.id)) % self.beat.as_millis();
         if since_beat < self.hardware.step.as_millis() {
             self.peers.forget_old(now);
+            let is_weary = |it: &&Attempt| {
+                let most = it.finished.counts.busy + LEAST_WAIT_FOR_A_LOST_OUTPUT;
+                it.fetch.wait_for_lost(now).is_some_and(|waited| waited > most)
+            };
+            let weary = Vec::from_iter(self.attempts.iter().filter(is_weary).map(|it| it.id));
+            weary.into_iter().for_each(|id| self.give_up(id));
+            let mut send =
+                |report| events.push(Event::Reported { worker: WorkerId(self.id), report });
             send(Report::Heartbeat(Self::heartbeat(&mut self.attempts, &mut self.traffic, now)));
         }
     }
@@ -373,7 +398,8 @@ impl Machine {
         let mut usage: Vec<_> = due.map(|it| (it.id.0, it.slot_time())).collect();
         let stalled = attempts.iter().filter(|it| it.done >= it.fetched()).filter_map(|it| {
             let ((query, attempt), (holder, stall)) = (it.id, it.fetch.stall(now)?);
-            Some(StalledReader { query, attempt: Some(attempt), holder: holder.to_string(), stall })
+            let holder = it.fetch.wait_for_lost(now).map_or(holder.to_string(), |_| NOWHERE.into());
+            Some(StalledReader { query, attempt: Some(attempt), holder, stall })
         });
         let traffic = std::mem::take(traffic)
             .into_iter()

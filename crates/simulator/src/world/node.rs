@@ -415,8 +415,9 @@ impl World {
                 .run()
             }
         };
-        if let Some((_, answers)) = reading.awaited {
+        if let Some((holder, answers)) = reading.awaited {
             self.coverage.note(match answers {
+                _ if holder == reading::LOST => "a reader waited for a lost output",
                 true => "a reader waited for a slow holder",
                 false => "a reader waited for a silent holder",
             });
@@ -448,6 +449,7 @@ impl World {
             Err(Failure::Scattered { .. }) => {
                 self.coverage.note("a task's keys were too scattered")
             }
+            Err(Failure::InputMoved) => self.coverage.note("a reader gave up on a lost output"),
             Err(Failure::NeedsFiles(_)) => self.coverage.note("a lookup asked for files"),
             Err(Failure::TooLarge) => self.coverage.note("a lookup turned out large"),
             Ok(_) if task.fragment.lookup().is_some_and(|it| it.limits.is_none()) => {

@@ -1,7 +1,7 @@
 //! Holders that are silent or slow cost only their own time.
 
 use pivotwell_protocol::profile::DiscardReason::{self, WorkerSilent, WorkerSlow};
-use pivotwell_protocol::{Stall, StalledReader};
+use pivotwell_protocol::{NOWHERE, Stall, StalledReader};
 
 use super::*;
 
@@ -206,4 +206,24 @@ fn a_worker_that_failed_a_task_is_tried_again_once_the_query_has_got_on() {
     story.finish(holder, &task);
     story.hear_only(&WORKERS);
     assert!(is_tried(&story));
+}
+
+#[test]
+fn readers_that_have_worked_for_longer_than_a_lost_output_takes_wait_for_it() {
+    for (took, waits) in [(1, true), (60, false)] {
+        let (mut story, holder, readers) = Story::in_long_probe_after(Duration::from_secs(took));
+        story.running.retain(|it| it.0 != holder);
+        story.step(Event::Disconnected { worker: holder });
+        assert_eq!(story.cancelled().len(), if waits { 0 } else { 4 });
+        if waits {
+            let (worker, again) = story.running.remove(4);
+            story.finish(worker, &again);
+            story.step(Event::Tick);
+            let moves = story.orders.iter().filter_map(|(to, order)| match order {
+                Order::Moved { moves, .. } if *to == readers[1] => Some(moves[0].holder.clone()),
+                _ => None,
+            });
+            assert_eq!(Vec::from_iter(moves), [NOWHERE.to_owned(), worker.to_string()]);
+        }
+    }
 }

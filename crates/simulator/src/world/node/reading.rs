@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    AttemptId, Blocks, ExchangeId, Failure, Manifest, Stall, StalledReader, Task, WorkerId,
+    AttemptId, Blocks, ExchangeId, Failure, LEAST_WAIT_FOR_A_LOST_OUTPUT, Manifest, NOWHERE, Stall,
+    StalledReader, Task, WorkerId,
 };
 
 use super::READ_DEADLINE;
@@ -18,6 +19,8 @@ use crate::world::World;
 use crate::world::stalls::Sources;
 
 const TIME_OF_A_SLOW_REPLY: Duration = Duration::from_secs(1);
+/// Stands for the holder of an output that is being made again.
+pub const LOST: usize = usize::MAX;
 
 pub struct Reading {
     pub task: Task,
@@ -40,7 +43,7 @@ impl Reading {
         Some(StalledReader {
             query: *query,
             attempt: Some(*attempt),
-            holder: holder.to_string(),
+            holder: if holder == LOST { NOWHERE.into() } else { holder.to_string() },
             stall,
         })
     }
@@ -71,6 +74,11 @@ impl World {
             let moved = state.moves.get(&query).and_then(|it| it.follow(exchange, output.attempt));
             let listed = (&manifest.holders[output.holder as usize], output.attempt);
             let (address, attempt) = moved.map_or(listed, |it| (&it.holder, it.to));
+            if address == NOWHERE {
+                let is_patient = self.now < reading.began + LEAST_WAIT_FOR_A_LOST_OUTPUT;
+                reading.awaited = is_patient.then_some((LOST, false));
+                return Err(Failure::InputMoved);
+            }
             let holder: usize = address.parse().unwrap_or_default();
             reading.called.extend(Some(holder).filter(|&it| it != node));
             let key = (query, attempt, exchange);
