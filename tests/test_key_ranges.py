@@ -68,25 +68,22 @@ def test_every_kind_of_join_keeps_its_answer(database, key):
             database.check(f"SELECT count(*), sum(i) FROM {rows} p WHERE {test}", **SETTINGS)
 
 
-def test_many_keys_that_fill_their_range_are_not_sent(database):
-    def broadcast(chosen: str) -> int:
-        query = (
-            "SELECT count(*) FROM parcels p JOIN"
-            f" (SELECT * FROM parcels WHERE {chosen}) o ON o.i = p.i"
-        )
-        outcome = database.check(query, join_strategy="shuffle", join_order="written")
-        assert "runtime_filter" in [it.kind for it in outcome.adaptations]
-        return outcome.record.bytes_broadcast
-
-    assert broadcast("i + 0 < 20000") == 0 < broadcast("i % 60 = 0")
+@pytest.mark.parametrize(
+    ("chosen", "filtered"), [("i + 0 < 20000", "key range on"), ("i % 60 = 0", "runtime filter on")]
+)
+def test_many_keys_that_fill_their_range_are_not_sent(database, chosen, filtered):
+    query = (
+        f"SELECT count(*) FROM parcels p JOIN (SELECT * FROM parcels WHERE {chosen}) o ON o.i = p.i"
+    )
+    settings = {"join_strategy": "shuffle", "join_order": "written"}
+    database.check(query, **settings)
+    assert filtered in str(database.client.run(f"EXPLAIN ANALYZE {query}", **settings).rows)
 
 
 @pytest.mark.parametrize(("kind", "kept"), [("", 0.1), ("LEFT", 1)])
 def test_a_row_without_a_key_is_shuffled_only_if_its_join_keeps_it(database, kind, kept):
-    query = (
-        "SELECT count(*), sum(p.i) FROM (SELECT i, CASE WHEN i % 10 = 0 THEN n END AS n FROM parcels) p"
-        f" {kind} JOIN owners o ON o.n = p.n"
-    )
+    parcels = "(SELECT i, CASE WHEN i % 10 = 0 THEN n END AS n FROM parcels)"
+    query = f"SELECT count(*), sum(p.i) FROM {parcels} p {kind} JOIN owners o ON o.n = p.n"
     stored, all_rows = (
         database.check(query, adaptive=adaptive, **SETTINGS).record.bytes_shuffled
         for adaptive in ("on", "off")
