@@ -34,6 +34,10 @@ use pivotwell_runtime::sketch::Sketcher;
 
 /// A run this small is put in order within the processor's cache.
 const SHORT_RUN_BYTES: usize = 2 << 20;
+/// Each reader's visit to a run misses the cache a dozen times. So a run has this much for each of them,
+/// up to one part in so many of a long one.
+const RUN_BYTES_A_READER: usize = 16 << 10;
+const SHORT_RUNS_IN_A_LONG_ONE: usize = 8;
 
 /// Short runs wait to be [interleaved](super::interleave) until they have this much, or one part in so
 /// many of the pool. Nobody can make a writer give that memory back.
@@ -81,6 +85,8 @@ pub struct OutputWriter {
     waiting: Vec<Arc<Run>>,
     waiting_bytes: usize,
     readers: u32,
+    /// Of the next short run.
+    run_bytes: usize,
     /// For the waiting runs, the pending rows, and their copy when they are put in order.
     reservation: MemoryReservation,
     hashes: Vec<u64>,
@@ -182,6 +188,7 @@ impl OutputStore {
             waiting: Vec::new(),
             waiting_bytes: 0,
             readers,
+            run_bytes: SHORT_RUN_BYTES,
             reservation: MemoryConsumer::new("output writer").register(self.pool()),
             hashes: Vec::new(),
         })
@@ -261,7 +268,7 @@ impl OutputWriter {
         }
 
         self.pending.push(self.columns.iter().map(|&column| batch.column(column)), rows)?;
-        if self.pending_bytes() >= if has_room { SHORT_RUN_BYTES } else { MIN_RUN_BYTES } {
+        if self.pending_bytes() >= if has_room { self.run_bytes } else { MIN_RUN_BYTES } {
             self.close_run(has_room)?;
         }
         Ok(())
@@ -305,6 +312,9 @@ impl OutputWriter {
             (Arrangement::Hashed { prefixes, .. }, _) if !prefixes.is_empty() => {
                 let within = buckets_of(prefixes);
                 readers = (f64::from(readers) * within.share_of(&ALL_BUCKETS)).ceil() as u32;
+                let visits = if readers < READERS_WORTH_LONG_RUNS { readers as usize } else { 0 };
+                let most = self.output.long_run_bytes / SHORT_RUNS_IN_A_LONG_ONE;
+                self.run_bytes = (RUN_BYTES_A_READER * visits).min(most).max(SHORT_RUN_BYTES);
                 let (index, order) = CellIndex::sort(prefixes, within.prefixes, self.output.step);
                 prefixes.clear();
                 (index, Some(order))
