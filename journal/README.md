@@ -100,6 +100,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
 | [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
 | [What grows with the square of the workers?](many-workers.md) | Calls and connections. Small stages get few workers, and wide exchanges get relays. With what failed on 1,000 machines. |
+| [What does a shuffle's time go on?](fewer-bytes-in-a-shuffle.md) | Bytes, and visits to short runs. TLS is a fiftieth. |
+| [Should a reader wait for a lost output?](waiting-for-a-lost-output.md) | Yes, if it has worked for longer than that takes to make. |
 | [How do a shuffle's rows reach their readers?](packs-and-grids.md) | Once for each worker, directly or through a grid. |
 | [How wide is a shuffle?](wide-shuffles.md) | As wide as its data, with outputs laid out for their readers. |
 | [How do broadcasts reach a thousand workers?](routes.md) | Along a tree. |
