@@ -22,3 +22,6 @@ We prefer a miss to a false warning, since the setting can make it an error. It 
 - sums in windows, and joins inside a `WITH` query that is computed once for several readers.
 
 It warns of `sum(i.price)` over order lines, although each line may stand for one unit.
+
+No query of TPC-H warns at scale 2. Its processor time is 15.94 s with the check and 15.95 s without, summing each query's least of four runs of an unoptimised build.
+Of TPC-DS only query 77 warns, for its cross join. Nobody who has not seen the rule has tried it yet.

@@ -17,3 +17,19 @@ The prices were fitted by hand to `system.query_steps` of a release build, over 
 They know widths and the sizes of hash tables. They do not know what an expression costs, which is learnt only once its stage runs.
 
 **Views that hide rows.** A forecast follows from counts of hidden rows, so such a view's reader gets none, and no budget parks their query for one.
+
+## Measured, and the aim that is missed
+
+The aim is a factor of 1.5 at a quarter of the time, for nine queries in ten. `benchmarks.forecasts` at scale 1 to 3, on one worker of one slot and an unoptimised build, had 4 of 12 queries of over 2 s within it, and one at the edge. It reached only the first queries of each suite.
+The errors ran from 0.79 to 2.83, and ten of the twelve forecasts were too long. No query showed over 69% in the first half of its time. A release build, larger tables and more workers were not measured.
+
+What stands in the way is the price of the stages that have not begun. On a new cluster the forecast falls by half when the second stage begins. The prices were fitted before joins and shuffles became faster, and should be fitted again, by a program.
+
+In the timed simulator, with the same arrivals, twelve equal joins in place on 240 workers end after a median of 8.6 s, where they took 14.2. The peak hour on 16 workers is as before: a p99 slowdown of 2.8 against 2.7.
+There `Star` gains (10.0 to 4.7) what `History` loses (2.9 to 4.9). They are equally long, and `History` used to be taken for shorter.
+
+## Turns for memory, which lost
+
+Commit `97781e5c` had long queries take turns for the memory of their broadcasts, as they do for the disks. Of eight staggered broadcast joins on two workers of 256 MiB, one or two were still refused their table, against two without it,
+and none ended sooner. The newcomer outranks the holders, whose attempts are set aside and keep their tables until they end. To help, a refused query would have to wait for them, where it now pivots to a shuffle. It was reverted.
+A refusal fails no query: `tests.checker.crowd` met no `53200` among about 2,000 queries, with up to 300 open.

@@ -17,3 +17,8 @@ A write is not parked, since it would hold its transaction open for hours. Right
 ## Weights
 
 The fair division already had two levels, users and their queries. A group with a weight is a third. We chose the heaviest of a user's groups over their sum, which would let a user gain by joining more groups.
+
+## Measured
+
+`benchmarks.parking --rows 6000000`, on four workers of one slot and an unoptimised build, once each. A join that was parked halfway discarded 0.0% of its processor time, 0.6% if a worker was killed meanwhile, and 0.3% if its coordinator was.
+A group of weight 1 beside one of weight 4 had 19.5% over 90 s, and 17.8% over 45 s. Its queries are served when they are due, so it lags by up to their lengths. In the unit test's model it is only within a fifth of its share if the groups' queries differ much in length.
