@@ -1,12 +1,25 @@
 """What lies on the workers' disks, seen from outside."""
 
 import collections
+import re
 from pathlib import Path
 
 from harness.cluster import Cluster, Node, wait_until
 
 #: In a worker's folder, each holds the id of its cluster.
 CLUSTER_FILES = ["cluster", "cluster.copy"]
+
+
+def cluster_id(folder: Path) -> str | None:
+    """Of a worker's folder, unless that is empty or the id is damaged."""
+    found = (it.read_bytes() for name in CLUSTER_FILES if (it := folder / name).is_file())
+    return next((it.decode() for it in found if re.fullmatch(rb"[0-9a-f-]{36}", it)), None)
+
+
+def adopting(cluster: Cluster, replays: bool = False) -> list[str]:
+    """The flags with which `restore` takes over the folders that the cluster's workers have now."""
+    ids = {cluster_id(worker.dir) for worker in cluster.workers}
+    return ["--adopt", *filter(None, ids), *([] if replays else ["--no-replay"])]
 
 
 def copies_on(worker: Node) -> list[Path]:

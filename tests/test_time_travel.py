@@ -257,7 +257,7 @@ def test_the_past_outlasts_the_loss_of_the_catalog(tmp_path):
         cluster.stop()
         cluster.set_catalog_aside("lost")
         restore = ["--catalog", cluster.catalog, "--from", tmp_path / "backup.db"]
-        subprocess.run([paths.PROGRAM, "restore", *restore], check=True)
+        subprocess.run([paths.PROGRAM, "restore", *restore, "--adopt"], check=True)
         cluster.start()
         with cluster.connect() as db:
             db.execute("ALTER SYSTEM RECOVER CATALOG")

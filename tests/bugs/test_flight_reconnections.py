@@ -8,8 +8,8 @@ import adbc_driver_flightsql.dbapi as adbc
 import pytest
 from pyarrow import ArrowException, flight
 
+from harness import disks, paths
 from harness import flight as wire
-from harness import paths
 from harness.cluster import Cluster
 from harness.proxy import Proxy
 from tests.bugs import known_issue
@@ -284,7 +284,7 @@ def test_rec1_a_record_that_the_catalog_lost_splits_no_transaction(tmp_path, con
         else:
             cluster.coordinator.kill()
             cluster.set_catalog_aside("lost")
-            tool("restore", "--from", backup)
+            tool("restore", "--from", backup, *disks.adopting(cluster))
             cluster.restart(cluster.coordinator)
         assert recovered(cluster, "SELECT count(*) FROM t") == [(0,)]
         proxy.cut()

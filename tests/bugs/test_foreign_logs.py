@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import paths
+from harness import disks, paths
 from harness.cluster import Cluster
 from tests.bugs.test_recovery import RECOVER, back_up
 from tests.bugs.test_storage import run, small_cluster
@@ -57,5 +57,5 @@ def test_ops19_restore_leaves_out_the_log_of_another_file(tmp_path, make_copy):
         cluster.set_catalog_aside("old")
         source = tmp_path / "old-catalog" / "catalog.db"
         restore = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", source]
-        subprocess.run(restore, check=True)
+        subprocess.run([*restore, *disks.adopting(cluster)], check=True)
         recover_all(cluster)

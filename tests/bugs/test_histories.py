@@ -1,4 +1,4 @@
-"""A catalog and the replicas disagree: after a trial, an acceptance, or with two primaries."""
+"""A catalog and the replicas disagree: after a rollback, an acceptance, or with two primaries."""
 
 import concurrent.futures
 import contextlib
@@ -32,7 +32,7 @@ from tests.bugs.test_recovery import (
     replace_catalog,
     started,
 )
-from tests.bugs.test_storage import error_of, run
+from tests.bugs.test_storage import run
 from tests.checker import network
 from tests.test_catalog_quorum import SOON, await_replicas, kill, roll_back_in_place
 
@@ -68,69 +68,6 @@ def start_with(cluster: Cluster, workers: list[Node], empty_disk: bool = True) -
     for worker in workers:
         cluster.restart(worker)
     await_workers(cluster, len(workers))
-
-
-def copy_of(backup: Path, folder: Path, workers: int = 1) -> Cluster:
-    trial = started(folder, workers=workers, catalog="sqlite")
-    trial.folder.mkdir(parents=True)
-    command = [paths.PROGRAM, "restore", "--catalog", trial.catalog, "--from", backup]
-    subprocess.run(command, check=True)
-    return trial
-
-
-def try_out(backup: Path, folder: Path, disk: Path | None = None) -> Path:
-    """Returns the folder of the trial's worker, which starts as a copy of `disk`."""
-    trial = copy_of(backup, folder)
-    if disk:
-        shutil.copytree(disk, trial.folder / "worker-0")
-        (trial.folder / "worker-0/tables/disk").unlink()
-    with trial:
-        run(trial, ACCEPT)
-        run(trial, "DROP TABLE t")
-    return trial.workers[0].dir
-
-
-@pytest.mark.parametrize(
-    ("catalog", "insert"),
-    [("sqlite", "after"), ("postgres", "after"), ("sqlite", "before"), ("sqlite", "never")],
-)
-def test_ops1_the_trial_of_a_backup_does_not_replace_the_catalog(tmp_path, catalog, insert):
-    """An insert before the trial is one that its acceptance sees, and gives up."""
-    with started(tmp_path, catalog=catalog) as cluster:
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        backup, seen = back_up(cluster), None
-        if insert == "before":
-            run(cluster, "INSERT INTO t VALUES (2)")
-            cluster.stop()
-            seen = shutil.copytree(cluster.workers[0].dir, tmp_path / "seen")
-            cluster.start()
-        folder = try_out(backup, tmp_path / "trial", seen)
-        if insert == "after":
-            run(cluster, "INSERT INTO t VALUES (2)")
-        await_state(cluster, [add_worker(cluster, "spare", folder)], AHEAD)
-        assert "have parted" in str(error_of(cluster, RECOVER))
-        assert run(cluster, ACCEPT) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)][: 1 + (insert != "never")]
-
-
-def test_ops1_a_backup_is_not_recovered_from_its_trial_in_place_of_the_cluster(tmp_path):
-    with started(tmp_path) as cluster:
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        backup = back_up(cluster)
-        folder = try_out(backup, tmp_path / "trial")
-        run(cluster, "INSERT INTO t VALUES (2)")
-        replace_catalog(cluster, backup)
-        start_with(cluster, [])
-        await_state(cluster, [add_worker(cluster, "spare", folder)], AHEAD)
-        assert "have parted" in str(error_of(cluster, RECOVER))
-
-        lose_catalog(cluster, backup)
-        await_state(cluster, [add_worker(cluster, "spare", folder)], AHEAD)
-        assert "worker-0, worker-1" in error_of(cluster, RECOVER).diag.message_detail
-        cluster.stop()
-        cluster.start()
-        assert run(cluster, RECOVER) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)]
 
 
 def test_led14_more_acceptances_do_not_make_a_history_the_later_one(tmp_path):
@@ -571,7 +508,7 @@ def test_ops26_workers_that_never_noticed_their_absence_vouch_for_no_backup(tmp_
         else:
             cluster.set_catalog_aside("lost")
             restore = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup]
-            subprocess.run(restore, check=True)
+            subprocess.run([*restore, *disks.adopting(cluster)], check=True)
         cluster.restart(with_flags(coordinator, listen=coordinator.address), empty_disk=True)
         await_workers(cluster, 2)
         if how == "in place":
@@ -660,35 +597,6 @@ def test_ops42_nor_does_that_of_an_old_catalog_which_no_coordinator_has_judged(t
         with pytest.raises(subprocess.CalledProcessError):
             back_up(cluster)
         assert backup.read_bytes() == good
-
-
-@pytest.mark.parametrize("case", ["a failover", "a restore", "a trial on a copied folder"])
-def test_ops36_a_trial_does_not_replace_a_history_that_the_replicas_hold(tmp_path, case):
-    with started(tmp_path, catalog="postgres") as cluster:
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        backup, copy = back_up(cluster), None
-        if case == "a trial on a copied folder":
-            run(cluster, "INSERT INTO t VALUES (2)")
-            kill_all(cluster)
-            copy = cluster.workers[0].dir
-        folder = try_out(backup, tmp_path / "trial", copy)
-        if case != "a failover":
-            replace_catalog(cluster, backup)
-            start_with(cluster, [])
-        await_state(cluster, [spare := add_worker(cluster, "spare", folder)], AHEAD)
-        if case == "a failover":
-            cluster.postgres.fail_over()
-        else:
-            assert "have parted" in str(error_of(cluster, RECOVER))
-            for worker in cluster.workers:
-                cluster.restart(worker)
-        await_workers(cluster, 3)
-        assert "have parted" in str(error_of(cluster, RECOVER))
-        spare.kill()
-        cluster.restart(cluster.coordinator)
-        await_workers(cluster, 2)
-        assert run(cluster, RECOVER) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)][: 1 + bool(copy)]
 
 
 def test_ops31_a_worker_that_was_retired_after_its_disk_was_forgotten_stays_so(tmp_path):

@@ -68,7 +68,7 @@ def replace_catalog(cluster: Cluster, backup: Path) -> None:
     cluster.stop()
     cluster.set_catalog_aside(f"lost_{next(_lost)}")
     command = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup]
-    subprocess.run(command, check=True)
+    subprocess.run([*command, *disks.adopting(cluster)], check=True)
 
 
 def lose_catalog(cluster: Cluster, backup: Path) -> None:

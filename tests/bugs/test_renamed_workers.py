@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 from tests.bugs.test_catalog import kill_all, snapshot, state_of
 from tests.bugs.test_histories import AHEAD, add_worker, await_state, start_with
 from tests.bugs.test_recovery import (
@@ -18,7 +17,7 @@ from tests.bugs.test_recovery import (
     replace_catalog,
     started,
 )
-from tests.bugs.test_storage import error_of, run
+from tests.bugs.test_storage import run
 from tests.bugs.test_trials import await_one_commit
 from tests.test_catalog_quorum import SOON, await_replicas, in_catalog, rename, roll_back_in_place
 
@@ -74,7 +73,6 @@ def test_ops54_a_disk_speaks_for_its_replica_though_another_has_its_name(cluster
     kill_all(cluster)
     start_with(cluster, cluster.workers, empty_disk=False)
     run(cluster, "INSERT INTO t VALUES (2)")
-    run(cluster, "ALTER WORKER 'worker-2' RETIRE")
     await_replicas(cluster, cluster.workers)
     await_one_commit(cluster)
     replace_catalog(cluster, backup)
@@ -83,8 +81,7 @@ def test_ops54_a_disk_speaks_for_its_replica_though_another_has_its_name(cluster
     assert run(cluster, NUMBERS) == [(1,), (2,)]
 
 
-def test_ops54_an_acceptance_does_not_give_up_what_a_recovery_has_just_left(cluster, tmp_path):
-    """One renamed disk could be a trial's, so the recovery needs to hear the other names."""
+def test_ops54_one_renamed_disk_brings_back_what_followed_an_acceptance(cluster, tmp_path):
     backup = back_up(cluster)
     run(cluster, "DROP TABLE t")
     lose_catalog(cluster, backup)
@@ -96,8 +93,7 @@ def test_ops54_an_acceptance_does_not_give_up_what_a_recovery_has_just_left(clus
     rename(left, "left")
     start_with(cluster, [left])
     await_state(cluster, [left], AHEAD)
-    assert "empty workers under their names" in str(error_of(cluster, RECOVER))
-    assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
+    assert state_of(cluster, SOON + RECOVER) == "57014"
     for worker in lost:
         cluster.restart(worker, empty_disk=True)
     await_state(cluster, lost, "active")
@@ -128,7 +124,7 @@ def test_ops55_a_renamed_disk_proves_nothing_while_a_replica_is_unheard(cluster,
     for name, folder in {"a": old_disk, "b": missed.dir, "c": tmp_path / "empty"}.items():
         add_worker(cluster, name, folder)
     await_workers(cluster, 3)
-    assert state_of(cluster, SOON + "SELECT * FROM v") == "57014"
+    assert state_of(cluster, SOON + "SELECT * FROM v") == "55000"
     for worker in cluster.workers[::2]:
         cluster.restart(worker)
     assert run(cluster, RECOVER) == []
@@ -159,7 +155,9 @@ def test_ops60_new_disks_may_be_renamed_as_soon_as_they_have_recovered_a_backup(
     start_with(cluster, cluster.workers)
     await_state(cluster, cluster.workers, AHEAD)
     with cluster.connect() as connection:
-        connection.execute(RECOVER)
+        # No disk of its set is left to prove the catalog.
+        assert state_of(cluster, RECOVER) == "55000"
+        connection.execute(ACCEPT)
         cluster.coordinator.pause()
     kill_all(cluster)
     assert len(set(in_catalog(cluster, "SELECT id FROM disks")) - earlier) == 3
@@ -170,7 +168,6 @@ def test_ops60_new_disks_may_be_renamed_as_soon_as_they_have_recovered_a_backup(
     assert run(cluster, NUMBERS) == [(1,), (2,), (3,)]
 
 
-@known_issue("no disk stands in for the name that is left over", fails_with="57014")
 def test_ops67_workers_that_are_renumbered_keep_their_places(tmp_path):
     with started(tmp_path, workers=2) as cluster:
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
@@ -184,7 +181,6 @@ def test_ops67_workers_that_are_renumbered_keep_their_places(tmp_path):
         assert run(cluster, NUMBERS) == [(1,), (2,)]
 
 
-@known_issue("the first disk is listed under the second's name", fails_with="57014")
 def test_ops71_so_do_those_that_start_in_turn(tmp_path):
     with started(tmp_path, workers=2) as cluster:
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")

@@ -148,6 +148,7 @@ def meanwhile(cluster: Cluster, sql: str, until: str):
 
 def catalog_command(cluster: Cluster, verb: str, *flags) -> bool:
     command = [paths.PROGRAM, verb, "--catalog", cluster.catalog, *flags]
+    command += disks.adopting(cluster) if verb == "restore" else []
     return subprocess.run(command).returncode == 0
 
 

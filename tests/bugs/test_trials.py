@@ -1,36 +1,30 @@
-"""A folder from the trial of a backup joins the cluster, and looks like one of its own."""
+"""A folder from the trial of a backup, or from a clone, is started for the cluster."""
 
-import concurrent.futures
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
+from harness import paths
 from harness.cluster import Cluster, Node, wait_until
 from tests.bugs import known_issue
-from tests.bugs.test_catalog import kill_all, state_of
-from tests.bugs.test_histories import (
-    AHEAD,
-    add_worker,
-    await_state,
-    copy_of,
-    start_with,
-    try_out,
-    with_flags,
-)
+from tests.bugs.test_catalog import kill_all, snapshot, state_of
+from tests.bugs.test_histories import AHEAD, add_worker, await_state, start_with, with_flags
 from tests.bugs.test_recovery import (
     ACCEPT,
     NUMBERS,
     RECOVER,
-    await_workers,
     back_up,
     lose_catalog,
     replace_catalog,
     started,
 )
 from tests.bugs.test_storage import error_of, run
-from tests.test_catalog_quorum import SOON, await_replicas, in_catalog, rename
+from tests.test_catalog_quorum import await_replicas, in_catalog, roll_back_in_place
+
+BRIEFLY = "SET statement_timeout = '1s'; "
 
 
 def copy_folder(folder: Path, to: Path) -> Path:
@@ -38,33 +32,6 @@ def copy_folder(folder: Path, to: Path) -> Path:
     written = (folder / "tables/stamp").stat().st_ctime
     time.sleep(max(0, written + 0.1 - time.time()))
     return shutil.copytree(folder, to)
-
-
-@pytest.mark.parametrize("case", ["a failover", "a restore"])
-def test_ops40_a_trials_worker_with_a_replicas_name_replaces_no_history(tmp_path, case):
-    with started(tmp_path, workers=3, catalog="postgres") as cluster:
-        lost, *others = cluster.workers
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        backup = back_up(cluster)
-        folder = try_out(backup, tmp_path / "trial")
-        if case == "a failover":
-            lost.kill()
-            await_workers(cluster, 2)
-        else:
-            replace_catalog(cluster, backup)
-            start_with(cluster, [])
-        await_state(cluster, [add_worker(cluster, lost.name, folder)], AHEAD)
-        if case == "a failover":
-            cluster.postgres.fail_over()
-        else:
-            assert "have parted" in str(error_of(cluster, RECOVER))
-            for worker in others:
-                cluster.restart(worker)
-        await_workers(cluster, 3)
-        assert "have parted" in str(error_of(cluster, RECOVER))
-        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
-        assert run(cluster, ACCEPT) == []
-        assert run(cluster, NUMBERS) == [(1,)]
 
 
 def await_one_commit(cluster: Cluster) -> None:
@@ -78,136 +45,106 @@ def await_one_commit(cluster: Cluster) -> None:
     wait_until(have_the_last, "all to catch up")
 
 
-def replace_by_tried_copies(cluster: Cluster, workers: list[Node], folder: Path) -> Path:
-    """Leaves the cluster stopped, and these workers on copies of their whole folders, on which a
-    backup was accepted and `t` dropped. Returns that backup."""
+def await_refusal(cluster: Cluster, workers: list[Node]) -> None:
+    wait_until(lambda: not any(it.alive for it in workers), "them to be refused")
+    assert "belongs to another cluster" in cluster.log.read_text()
+
+
+def fill_and_stop(cluster: Cluster) -> Path:
+    """Returns a backup that lacks the second row."""
     run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
     await_replicas(cluster, cluster.workers)
     backup = back_up(cluster)
     run(cluster, "INSERT INTO t VALUES (2)")
     await_one_commit(cluster)
     kill_all(cluster)
-    trial = copy_of(backup, folder, workers=len(workers))
-    for worker in workers:
-        with_flags(worker, dir=copy_folder(worker.dir, trial.folder / worker.name))
-    with trial:
-        run(trial, ACCEPT)
-        run(trial, "DROP TABLE t")
     return backup
 
 
-@pytest.mark.parametrize("catalog", ["in use", "restored"])
-def test_ops40_nor_does_a_copy_that_has_a_replicas_disk_id_too(tmp_path, catalog):
-    with started(tmp_path, workers=3) as cluster:
-        backup = replace_by_tried_copies(cluster, cluster.workers[:1], tmp_path / "trial")
-        if catalog == "restored":
-            replace_catalog(cluster, backup)
-        start_with(cluster, cluster.workers)
-        await_state(cluster, cluster.workers[:1], AHEAD)
-        assert "have parted" in str(error_of(cluster, RECOVER))
-        if catalog == "restored":
-            assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
-            cluster.stop()
-            cluster.start()
-        assert run(cluster, RECOVER if catalog == "restored" else ACCEPT) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)]
-
-
-def test_ops40_replicas_that_join_late_disown_what_was_recovered_from_such_a_copy(tmp_path):
-    with started(tmp_path, workers=3) as cluster:
-        copy, *late = cluster.workers
-        backup = replace_by_tried_copies(cluster, [copy], tmp_path / "trial")
-        replace_catalog(cluster, backup)
-        start_with(cluster, [copy])
-        await_state(cluster, [copy], AHEAD)
-        with concurrent.futures.ThreadPoolExecutor() as pool:
-            recovering = pool.submit(error_of, cluster, RECOVER)
-            await_state(cluster, [copy], "active")
-            for worker in late:
-                cluster.restart(worker)
-            assert "may be a backup's trial" in str(recovering.result())
-        start_with(cluster, cluster.workers)
-        assert state_of(cluster, NUMBERS) == "55000"
-
-        lose_catalog(cluster, backup)
-        assert run(cluster, RECOVER) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)]
-
-
-@pytest.mark.parametrize("third", ["there", "late"])
-def test_ops40_nor_do_copies_of_most_replicas_under_other_names(tmp_path, third):
-    with started(tmp_path, workers=3) as cluster:
-        *away, left = cluster.workers
-        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
-        await_replicas(cluster, cluster.workers)
-        backup = back_up(cluster)
-        run(cluster, "INSERT INTO t VALUES (2)")
-        await_one_commit(cluster)
-        kill_all(cluster)
-        trial = copy_of(backup, tmp_path / "trial", workers=2)
-        for worker in away:
-            copy_folder(worker.dir, trial.folder / worker.name)
-        with trial:
+def try_out(cluster: Cluster, backup: Path, folder: Path, how: str) -> list[Node]:
+    """Returns the stopped workers of a trial that has dropped `t`. They have the names of the
+    cluster's, and if they are copies, the same disk ids."""
+    trial = started(folder, workers=3, catalog="sqlite")
+    trial.folder.mkdir(parents=True)
+    for worker in cluster.workers if "copies" in how else []:
+        copy_folder(worker.dir, trial.folder / worker.name)
+    if how.startswith("copied"):
+        snapshot(cluster, trial.catalog) if "copies" in how else shutil.copy(backup, trial.catalog)
+    else:
+        flags = ["--adopt"] * ("copies" in how) + ["--no-replay"] * (how == "accepted on copies")
+        restore = [paths.PROGRAM, "restore", "--catalog", trial.catalog, "--from", backup]
+        subprocess.run([*restore, *flags], check=True)
+    with trial:
+        if "accepted" in how:
             run(trial, ACCEPT)
-            for worker in trial.workers:
-                rename(worker, f"trial-{worker.name}")
-                trial.restart(worker)
-            await_replicas(trial, trial.workers)
-            run(trial, "DROP TABLE t")
-            await_one_commit(trial)
-        replace_catalog(cluster, backup)
-        start_with(cluster, [left] if third == "there" else [])
-        copies = [add_worker(cluster, it.name, it.dir) for it in trial.workers]
-        await_state(cluster, copies, AHEAD)
-        if third == "there":
-            assert "have parted" in str(error_of(cluster, RECOVER))
-        else:
-            assert state_of(cluster, SOON + RECOVER) == "57014"
-            cluster.restart(left)
-            await_workers(cluster, 3)
-            assert "may be a backup's trial" in str(error_of(cluster, RECOVER))
-        for copy in copies:
-            copy.kill()
-        lose_catalog(cluster, backup)
-        assert run(cluster, RECOVER) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)]
+        run(trial, "DROP TABLE t")
+        await_one_commit(trial)
+    return trial.workers
 
 
-@known_issue("copies of most replicas look like a cluster that has moved", fails_with="the trial")
-def test_ops40_nor_do_copies_of_most_replicas(tmp_path):
-    """The same steps are a move of the cluster, whose changes a recovery must bring back."""
-    with started(tmp_path, workers=3) as cluster:
-        copies = cluster.workers[:2]
-        replace_catalog(cluster, replace_by_tried_copies(cluster, copies, tmp_path / "trial"))
-        start_with(cluster, cluster.workers)
-        await_state(cluster, copies, AHEAD)
-        assert state_of(cluster, RECOVER) == "55000", "it took the trial"
+@pytest.mark.parametrize(
+    ("how", "catalog"),
+    [
+        ("accepted on new workers", "postgres"),
+        ("accepted on copies", "sqlite"),
+        ("rehearsed on copies", "postgres"),
+        ("copied by hand, and accepted on new workers", "sqlite"),
+        ("copied with copies of all folders", "sqlite"),
+    ],
+)
+def test_ops1_ops36_ops40_ops41_no_trial_is_taken_for_the_cluster(tmp_path, how, catalog):
+    """Its workers come first and in the place of all replicas, and then beside those."""
+    with started(tmp_path, workers=3, catalog=catalog) as cluster:
+        backup = fill_and_stop(cluster)
+        tried = try_out(cluster, backup, tmp_path / "trial", how)
+        for state in "in use, or a standby", "restored":
+            if state == "restored":
+                replace_catalog(cluster, backup)
+            elif cluster.postgres:
+                cluster.postgres.fail_over()
+            start_with(cluster, [])
+            await_refusal(cluster, [add_worker(cluster, it.name, it.dir) for it in tried])
+            assert state_of(cluster, BRIEFLY + RECOVER) == "57014"
+            start_with(cluster, cluster.workers)
+            await_refusal(cluster, [add_worker(cluster, "spare", tried[0].dir)])
+            assert run(cluster, RECOVER) == []
+            assert run(cluster, NUMBERS) == [(1,), (2,)]
 
 
-@pytest.mark.parametrize("name", ["spare", "worker-0"])
-@pytest.mark.parametrize("catalog", ["in use", "restored"])
-def test_ops41_nor_does_one_from_a_recovery_that_was_rehearsed_on_copies(tmp_path, catalog, name):
-    with started(tmp_path, workers=3) as cluster:
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        backup = back_up(cluster)
-        run(cluster, "INSERT INTO t VALUES (2)")
-        kill_all(cluster)
-        trial = copy_of(backup, tmp_path / "trial", workers=3)
-        for worker in cluster.workers:
-            copy_folder(worker.dir, trial.folder / worker.name)
-        with trial:
-            run(trial, RECOVER)
-            trial.workers[1].kill()
-            run(trial, "DROP TABLE t")
-        if catalog == "restored":
-            replace_catalog(cluster, backup)
-        start_with(cluster, [it for it in cluster.workers if it.name != name], empty_disk=False)
-        await_state(cluster, [add_worker(cluster, name, trial.workers[0].dir)], AHEAD)
-        assert "have parted" in str(error_of(cluster, RECOVER))
-        if catalog == "restored":
-            assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
+def replace_by_clones(cluster: Cluster, count: int, folder: Path) -> None:
+    """Snapshots of all machines go on with every id, and drop `t`. So many of their workers then
+    take the places of the cluster's. The originals are moved aside, and so keep their times."""
+    fill_and_stop(cluster)
+    snapshot(cluster, folder / "real.db")
+    for worker in cluster.workers:
+        copy_folder(worker.dir.rename(folder / worker.name), worker.dir)
+    start_with(cluster, cluster.workers)
+    run(cluster, "DROP TABLE t")
+    await_one_commit(cluster)
+    kill_all(cluster)
+    roll_back_in_place(cluster, folder / "real.db")
+    for worker in cluster.workers[count:]:
+        shutil.rmtree(worker.dir)
+        (folder / worker.name).rename(worker.dir)
+    start_with(cluster, cluster.workers)
+    await_state(cluster, cluster.workers[:count], AHEAD)
+
+
+def test_ops41_nor_is_a_clone_of_the_whole_cluster_beside_its_replicas(tmp_path):
+    with started(tmp_path, workers=3, catalog="sqlite") as cluster:
+        replace_by_clones(cluster, 1, tmp_path)
+        assert "have not gone on with" in str(error_of(cluster, RECOVER))
+        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
         assert run(cluster, ACCEPT) == []
         assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+@known_issue("snapshots of all machines keep every id", fails_with="it took the clone")
+def test_ops40_nor_are_clones_of_most_replicas(tmp_path):
+    """The same steps roll the catalog and one disk back, and a recovery must make up for that."""
+    with started(tmp_path, workers=3, catalog="sqlite") as cluster:
+        replace_by_clones(cluster, 2, tmp_path)
+        assert state_of(cluster, RECOVER) == "55000", "it took the clone"
 
 
 @pytest.mark.parametrize("how", ["copied", "renamed"])
@@ -227,69 +164,4 @@ def test_ops46_replicas_that_have_moved_recover_a_backup_from_before_an_acceptan
                 with_flags(worker, name=f"{worker.name}.new")
         start_with(cluster, cluster.workers)
         assert run(cluster, RECOVER) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)]
-
-
-@pytest.mark.parametrize("how", ["copied", "renamed"])
-def test_ops52_a_rehearsal_does_not_replace_a_cluster_that_has_moved(tmp_path, how):
-    with started(tmp_path, workers=3) as cluster:
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        backup = back_up(cluster)
-        run(cluster, "INSERT INTO t VALUES (2)")
-        kill_all(cluster)
-        trial = copy_of(backup, tmp_path / "trial", workers=3)
-        for worker in cluster.workers:
-            copy_folder(worker.dir, trial.folder / worker.name)
-            (trial.folder / worker.name / "tables/disk").unlink()
-        with trial:
-            run(trial, RECOVER)
-            run(trial, "DROP TABLE t")
-        for worker in cluster.workers:
-            if how == "copied":
-                copy_folder(worker.dir.rename(tmp_path / worker.name), worker.dir)
-            else:
-                with_flags(worker, name=f"{worker.name}.new")
-        spare = add_worker(cluster, "spare", trial.workers[0].dir)
-        cluster.restart(cluster.coordinator)
-        await_state(cluster, [spare], AHEAD)
-        for worker in cluster.workers:
-            cluster.restart(worker)
-        await_workers(cluster, 4)
-        assert "have parted" in str(error_of(cluster, RECOVER))
-        assert run(cluster, ACCEPT) == []
-        assert run(cluster, NUMBERS) == [(1,), (2,)]
-
-
-@pytest.mark.parametrize("catalog", ["in use", "restored"])
-def test_ops57_a_rehearsal_under_other_names_replaces_no_cluster_that_is_late(tmp_path, catalog):
-    with started(tmp_path, workers=3) as cluster:
-        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        backup = back_up(cluster)
-        run(cluster, "INSERT INTO t VALUES (2)")
-        await_one_commit(cluster)
-        kill_all(cluster)
-        trial = copy_of(backup, tmp_path / "trial", workers=3)
-        for worker in cluster.workers:
-            copy_folder(worker.dir, trial.folder / worker.name)
-            (trial.folder / worker.name / "tables/disk").unlink()
-        with trial:
-            run(trial, RECOVER)
-            for worker in trial.workers:
-                rename(worker, f"trial-{worker.name}")
-                trial.restart(worker)
-            await_replicas(trial, trial.workers)
-            run(trial, "DROP TABLE t")
-            await_one_commit(trial)
-        if catalog == "restored":
-            replace_catalog(cluster, backup)
-        start_with(cluster, cluster.workers[:1], empty_disk=False)
-        await_state(cluster, [add_worker(cluster, "spare", trial.workers[0].dir)], AHEAD)
-        assert state_of(cluster, RECOVER) == "55000"
-        for worker in cluster.workers[1:]:
-            cluster.restart(worker)
-        await_workers(cluster, 4)
-        if catalog == "restored":
-            assert "may be a backup's trial" in str(error_of(cluster, ACCEPT))
-            lose_catalog(cluster, backup)
-        assert run(cluster, RECOVER if catalog == "restored" else ACCEPT) == []
         assert run(cluster, NUMBERS) == [(1,), (2,)]

@@ -183,7 +183,7 @@ def restore(cluster: Cluster, nemesis: faults.Nemesis, plan: dict) -> None:
     cluster.stop()
     cluster.set_catalog_aside("lost")
     command = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup["file"]]
-    subprocess.run(command, check=True)
+    subprocess.run([*command, *disks.adopting(cluster, replays=recovers)], check=True)
     cluster.start()
     doors = {node.name: node.doors for node in cluster.coordinators}
     with clients.connect(cluster.coordinator.doors["sql"], timeout=60) as connection:

@@ -25,6 +25,7 @@ pub use self::restoring::{RestoredFiles, RestoredTable};
 use crate::database::{address, log, log_chain, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::{origin_of, uproot, was_found_stale};
+use crate::identity::{Adoption, note_restore};
 use crate::late_commits::{is_confirmed, request};
 use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup, read_epochs};
 use crate::ownership::LEASE;
@@ -197,7 +198,9 @@ fn check_same_cluster(catalog: &Database, to: &Path) -> Result<()> {
 
 /// `location` must have no tables, views or users, since it could be the only record of them. The user
 /// `admin` does not count, whom any start may make.
-pub fn restore(from: &Path, location: &str) -> Result<()> {
+///
+/// Returns the catalog's new cluster id. Without an `adoption`, no folder that has been used can join it.
+pub fn restore(from: &Path, location: &str, adoption: Option<&Adoption>) -> Result<String> {
     if address::is_path(location) && is_unopened(location.as_ref()) {
         let message = format!("{location} is a backup or some other file, and is not replaced");
         return Err(Error::new(SqlState::DUPLICATE_FILE, message)
@@ -209,7 +212,7 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
     copy_file(from, &own)?;
     let (backup, catalog) = (Database::open(&own.to_string_lossy())?, Database::open(location)?);
     check_unused(&catalog)?;
-    backup.read(|source| {
+    let id = backup.read(|source| {
         catalog.write(Durability::Now, |target| {
             let any = "SELECT name FROM tables UNION ALL SELECT name FROM views
                        UNION ALL SELECT kind FROM directory WHERE id <> 0
@@ -221,11 +224,11 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
                      file if it has one.",
                 ));
             }
-            copy(source, target)
+            copy(source, target).and_then(|()| note_restore(target, adoption))
         })
     })?;
     catalog.close();
-    Ok(())
+    Ok(id)
 }
 
 /// A coordinator that runs would keep what it has read, such as its users. The lease of one that was

@@ -5,12 +5,12 @@
 use std::sync::Arc;
 
 use pivotwell_protocol::{CommitId, EpochId, Holder, Result};
-use pivotwell_replication::{Epoch, Epochs, History, LEAP, Replica};
+use pivotwell_replication::{Epoch, Epochs, History, LEAP, Origin, Replica};
 
 use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, add_epochs, note_disks_changed, note_present, read_epochs};
 use crate::replica_records::begin_lineage;
-use crate::{Catalog, Durability, Period, Transaction, replica_set, unproven, values};
+use crate::{Catalog, Durability, Period, Transaction, identity, replica_set, unproven, values};
 
 impl Catalog {
     pub fn commit_history(&self) -> Result<History> {
@@ -19,6 +19,8 @@ impl Catalog {
 
     /// Declares that this catalog is the cluster's, and gives up those of the `seen` commits that it
     /// lacks. If the disks that were `heard` are no commit quorum, they become the catalog's replicas.
+    ///
+    /// It takes a new id: here, or as it [settles](Self::settle) if it is a copy.
     pub fn accept_as_latest(
         &self,
         own: EpochId,
@@ -26,7 +28,11 @@ impl Catalog {
         heard: &[Arc<Holder>],
     ) -> Result<()> {
         let present = Vec::from_iter(heard.iter().map(|it| Replica::from(&**it)));
+        let is_a_copy = self.origin()? == Origin::Copy;
         self.write_with_commit_id(|db| {
+            if !is_a_copy {
+                identity::succeed(db, &[])?;
+            }
             give_up(db, seen)?;
             let sql = "UPDATE epochs SET closed = 1, doubted = 1 WHERE id <> $1";
             db.execute(sql, &values![own.0 as i64])?;
@@ -35,7 +41,7 @@ impl Catalog {
             forget_running_queries(db)?;
             replica_set::load(db)?
                 .forced(&present)
-                .map_or(Ok(()), |it| replica_set::save(db, &it, heard))?;
+                .map_or(Ok(()), |it| replica_set::save(db, &it))?;
             begin_lineage(db)
         })
     }

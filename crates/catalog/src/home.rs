@@ -1,35 +1,23 @@
 //! Tells the catalog that coordinators have used from a copy of it, which may be of any age.
 //!
 //! A catalog that is proven current notes its home: a number that its database has, and no copy shares.
-//! A copy needs a stronger proof.
+//! A copy needs a stronger proof, and then takes a [new id](crate::identity).
 
 use pivotwell_protocol::Result;
 use pivotwell_replication::Origin;
 
-use crate::{Catalog, Database, Durability, Period, Transaction, values};
+use crate::{Catalog, Database, Durability, Period, Transaction, identity, values};
 
 const HOME: &str = "home";
 /// A random number that each backup and each restore draws anew.
 pub(crate) const COPY: &str = "copy";
 /// It is 1 from when a coordinator finds the catalog stale until the next proof.
 const FOUND_STALE: &str = "found stale";
-/// It is 1 from a recovery that the replicas may yet disown until the next proof.
-pub(crate) const TENTATIVE: &str = "tentative";
-/// A [`Doubt`], or 0.
+/// It is 1 from a recovery that has left a later history until an acceptance has weighed that at any
+/// coordinator, or until the next proof.
 const DOUBT: &str = "recovery in doubt";
 /// No database has it.
 const NOWHERE: u64 = i64::MAX as u64;
-
-/// Who has a later history that the last recovery has left, or has taken tentatively. It lasts until an
-/// acceptance has weighed it at any coordinator, or until the next proof.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Doubt {
-    /// It is a trial's if the catalog's own replicas prove the catalog.
-    OfStrangers = 1,
-    /// Any worker beside a backup or a standby. It may have gone on without the catalog's replicas,
-    /// which cannot know.
-    OfAReplica = 2,
-}
 
 impl Catalog {
     /// Whether it has been copied, restored or failed over since it last [settled](Self::settle).
@@ -58,32 +46,30 @@ impl Catalog {
     /// Notes that it is the cluster's catalog where it is, if that is still where it was in `period`.
     pub fn settle(&self, period: Period) -> Result<()> {
         self.note_staleness(false)?;
-        self.note_doubt(None)?;
-        if self.is_tentative()? {
-            self.database().write_rows(Durability::Now, |db| set_counter(db, TENTATIVE, 0))?;
-        }
-        match homes(self.database())? {
-            (noted, now) if noted == now || self.period() != period => Ok(()),
-            (_, now) => self.database().write_rows(Durability::Now, |db| note(db, now)),
-        }
-    }
-
-    /// See [`pivotwell_replication::Standing::is_tentative`].
-    pub fn is_tentative(&self) -> Result<bool> {
-        self.database().read(|db| Ok(db.counter(TENTATIVE)? > 0))
-    }
-
-    pub fn doubt(&self) -> Result<Option<Doubt>> {
-        let noted = self.database().read(|db| db.counter(DOUBT))?;
-        Ok([Doubt::OfStrangers, Doubt::OfAReplica].into_iter().find(|it| *it as u64 == noted))
-    }
-
-    pub fn note_doubt(&self, doubt: Option<Doubt>) -> Result<()> {
-        if self.doubt()? == doubt {
+        self.note_refused_recovery(false)?;
+        let (noted, now) = homes(self.database())?;
+        if noted == now || self.period() != period {
             return Ok(());
         }
-        let value = doubt.map_or(0, |it| it as u64);
-        self.database().write_rows(Durability::Now, |db| set_counter(db, DOUBT, value))
+        self.database().write(Durability::Now, |db| {
+            if origin(db.counter(HOME)?, now) == Origin::Copy && identity::restored(db)?.is_none() {
+                identity::succeed(db, &[])?;
+            }
+            identity::forget_restore(db).and_then(|()| note(db, now))
+        })?;
+        self.database().observe()
+    }
+
+    /// Whether the last recovery has left a history that goes on from the catalog's.
+    pub fn has_refused_recovery(&self) -> Result<bool> {
+        self.database().read(|db| Ok(db.counter(DOUBT)? > 0))
+    }
+
+    pub fn note_refused_recovery(&self, has_refused: bool) -> Result<()> {
+        if self.has_refused_recovery()? == has_refused {
+            return Ok(());
+        }
+        self.database().write_rows(Durability::Now, |db| set_counter(db, DOUBT, has_refused.into()))
     }
 
     /// For `backup`, which asks no replica.
@@ -101,12 +87,16 @@ pub(crate) fn was_found_stale(db: &Transaction) -> Result<bool> {
 }
 
 pub(crate) fn origin_of(database: &Database) -> Result<Origin> {
-    Ok(match homes(database)? {
-        (noted, now) if noted == 0 || noted == now => Origin::Same,
+    homes(database).map(|(noted, now)| origin(noted, now))
+}
+
+fn origin(noted: u64, now: u64) -> Origin {
+    match noted {
+        _ if noted == 0 || noted == now => Origin::Same,
         // The upper half of a server's number is its timeline.
-        (noted, now) if noted as u32 == now as u32 => Origin::Standby,
+        _ if noted as u32 == now as u32 => Origin::Standby,
         _ => Origin::Copy,
-    })
+    }
 }
 
 /// The one that it has noted, or else 0, and the one that it has.
@@ -123,6 +113,7 @@ pub(crate) fn uproot(db: &Transaction) -> Result<()> {
     set_counter(db, COPY, rand::random::<u64>() >> 1)?;
     // The original has given out more ids, and exports that were left unfinished carry them.
     db.advance("coordinators", rand::random_range(1 << 20..1 << 30))?;
+    identity::forget_restore(db)?;
     note(db, NOWHERE)
 }
 

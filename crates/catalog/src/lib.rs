@@ -19,6 +19,7 @@ mod giving_up;
 mod grouping;
 mod history;
 mod home;
+mod identity;
 mod journals;
 mod late_commits;
 mod lease;
@@ -77,7 +78,7 @@ pub use gateway_sessions::{CommitStatus, SessionCommit, SessionTerm};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
 };
-pub use home::Doubt;
+pub use identity::{Adoption, Restored};
 pub use loaded_files::{FileVersions, LoadHistory};
 pub use manifests::{
     Alterations, Altered, AsOf, Change, Check, Checked, Clustering, ColumnRule, Constraints,

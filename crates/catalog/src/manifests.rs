@@ -39,7 +39,7 @@ pub(crate) use self::changes::{
 pub(crate) use self::deletions::DeletionLogs;
 pub use self::deletions::LocatedRows;
 pub use self::disks::{Checked, KnownDisks, disks_changed};
-pub(crate) use self::disks::{DISKS_CHANGED, note_disks_changed, note_present, rename_with_set};
+pub(crate) use self::disks::{DISKS_CHANGED, note_disks_changed, note_present};
 pub use self::epochs::SignOfLife;
 pub(crate) use self::epochs::{CommitIds, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;

@@ -71,6 +71,7 @@ const MIGRATIONS: &[Migration] = &[
     migration!("table-versions"),
     migration!("loaded-files"),
     migration!("forecasts"),
+    migration!("identity"),
 ];
 
 /// Rises with every change of the layout.

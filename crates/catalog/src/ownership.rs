@@ -11,8 +11,7 @@ use pivotwell_protocol::parking::{Directive, DirectiveKind};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term};
 use pivotwell_replication::Origin;
 
-use crate::database::repeated;
-use crate::{Catalog, Durability, Row, Transaction, journals, values};
+use crate::{Catalog, Durability, Row, journals, values};
 
 /// A coordinator that has not renewed its lease for this long has lost it.
 pub const LEASE: Duration = Duration::from_secs(4);
@@ -218,19 +217,6 @@ impl Catalog {
              WHERE query_id = $1 AND finished_at IS NULL";
         let directive = values![query, kind as usize];
         self.database().write_rows(Durability::Soon, |db| db.execute(sql, &directive).map(drop))
-    }
-
-    /// Tells this catalog, and so its cluster, from every other.
-    pub fn cluster_id(&self) -> Result<String> {
-        let find_or_make = |db: &Transaction| {
-            db.execute(
-                "INSERT INTO cluster SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM cluster)",
-                &values![uuid::Uuid::new_v4().to_string()],
-            )?;
-            crate::replica_keys::make_key(db)?;
-            Ok(db.value("SELECT id FROM cluster", &[])?.unwrap_or_default())
-        };
-        repeated(|| self.database().write(Durability::Now, find_or_make))
     }
 
     /// Of this coordinator.

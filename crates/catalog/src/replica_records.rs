@@ -14,11 +14,9 @@ mod recovery;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::BTreeSet;
-
 use itertools::Itertools;
 use pivotwell_protocol::{Error, RecordSpan, ReplicaMark, Result, SqlState};
-use pivotwell_replication::{Epochs, History};
+use pivotwell_replication::Epochs;
 
 use self::frames::FrameWriter;
 pub use self::frames::RecordBytes;
@@ -27,7 +25,7 @@ use crate::database::Runs;
 use crate::manifests::{DISKS_CHANGED, REVISION, purged_since, read_epochs};
 use crate::migrations::LAYOUT;
 use crate::replica_keys::Keys;
-use crate::{Catalog, Row, Transaction, Value, replica_set, values};
+use crate::{Catalog, Row, Transaction, Value, identity, replica_set, values};
 
 const LINEAGE: &str = "lineage";
 pub(crate) const RECOVERIES: &str = "recoveries";
@@ -49,6 +47,7 @@ const WHOLE: &[(&str, &str, Sent)] = &[
     (FORMER_WORKERS, "true", Sent::OnceForgotten),
     ("backups", "true", Sent::Always),
     (replica_set::TABLE, "true", Sent::Always),
+    (identity::TABLE, "true", Sent::Always),
     (GIVEN_UP, "true", Sent::Always),
     (LAST_FORCED, "true", Sent::Always),
 ];
@@ -201,18 +200,8 @@ fn refusal(message: &str) -> Error {
 fn parted() -> Error {
     refusal("the histories of the catalog and the replica have parted, and both are kept").with_hint(
         "To go on with the catalog's, run ALTER SYSTEM ACCEPT CATALOG, which gives up the replica's. \
-         To go on with the replica's, restore a backup from before they parted, and recover that.",
+         To go on with the replica's, restore a backup from before they parted, with --adopt.",
     )
-}
-
-fn of_strangers(own: &History) -> Error {
-    let replicas = Vec::from_iter(BTreeSet::from_iter(own.set.workers())).join(", ");
-    parted().with_hint(format!(
-        "Too few of the catalog's own replicas ({replicas}) are known to have followed the other history, \
-         which may be a backup's trial. If it is, stop its workers and restart the coordinators. If \
-         not, start the catalog's replicas, or empty workers under their names, but none that an \
-         acceptance has given up. Then try again with a restored backup."
-    ))
 }
 
 fn unreadable() -> Error {

@@ -1,13 +1,12 @@
-//! The recorded set of workers that keep a replica of the catalog.
+//! The recorded set of disks that keep a replica of the catalog.
 
 use std::sync::Arc;
 
-use pivotwell_protocol::{Error, Holder, Result, SqlState};
+use pivotwell_protocol::{ClusterIds, DiskId, Error, Result, SqlState};
 use pivotwell_replication::{Replica, ReplicaSet};
 
 use crate::giving_up::note_forced;
-use crate::manifests::rename_with_set;
-use crate::{Cached, Catalog, Row, Transaction, values};
+use crate::{Cached, Catalog, Row, Transaction, identity, values};
 
 pub(crate) const TABLE: &str = "catalog_replicas";
 const VERSION: &str = "catalog replicas";
@@ -16,6 +15,8 @@ const VERSION: &str = "catalog replicas";
 pub struct RecordedSet {
     #[deref]
     set: ReplicaSet,
+    /// What a disk must belong to before it is told of a commit.
+    pub cluster: ClusterIds,
     version: u64,
 }
 
@@ -30,25 +31,13 @@ impl Catalog {
     }
 
     /// Commits `next`. Says whether it has: it does not if the set is no longer the `expected` one.
-    pub fn change_replica_set(
-        &self,
-        expected: &RecordedSet,
-        next: &ReplicaSet,
-        present: &[Arc<Holder>],
-    ) -> Result<bool> {
-        self.replace_replica_set(expected, |db| save(db, next, present))
+    pub fn change_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
+        self.replace_replica_set(expected, |db| save(db, next))
     }
 
     /// The same at an administrator's word, where `expected` has no quorum.
-    pub fn force_replica_set(
-        &self,
-        expected: &RecordedSet,
-        next: &ReplicaSet,
-        present: &[Arc<Holder>],
-    ) -> Result<bool> {
-        self.replace_replica_set(expected, |db| {
-            note_forced(db).and_then(|()| save(db, next, present))
-        })
+    pub fn force_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
+        self.replace_replica_set(expected, |db| note_forced(db).and_then(|()| save(db, next)))
     }
 
     fn replace_replica_set(
@@ -70,14 +59,15 @@ impl Catalog {
 
 pub(crate) fn load(db: &Transaction) -> Result<RecordedSet> {
     let set = of_rows(&db.rows("SELECT * FROM catalog_replicas", &[])?)?;
-    Ok(RecordedSet { set, version: db.counter(VERSION)? })
+    Ok(RecordedSet { set, cluster: identity::load(db)?, version: db.counter(VERSION)? })
 }
 
 pub(crate) fn of_rows(rows: &[Row]) -> Result<ReplicaSet> {
     let mut set = ReplicaSet::default();
     for row in rows {
         let list = if row.get(1)? { &mut set.previous } else { &mut set.members };
-        list.push(Replica { worker: row.get(0)?, zone: row.get(2)? });
+        let disk = DiskId(row.get::<i64>(3)? as u64);
+        list.push(Replica { worker: row.get(0)?, disk, zone: row.get(2)? });
     }
     // The database may collate names differently.
     set.members.sort();
@@ -85,18 +75,16 @@ pub(crate) fn of_rows(rows: &[Row]) -> Result<ReplicaSet> {
     Ok(set)
 }
 
-/// Of the disks that are `present`, some may have stood in for their former names until now.
-pub(crate) fn save(db: &Transaction, set: &ReplicaSet, present: &[Arc<Holder>]) -> Result<()> {
-    rename_with_set(db, set, present)?;
+pub(crate) fn save(db: &Transaction, set: &ReplicaSet) -> Result<()> {
     db.execute("DELETE FROM catalog_replicas", &[])?;
     for (list, is_previous) in [(&set.members, false), (&set.previous, true)] {
-        let rows = list.iter().map(|it| values![it.worker, is_previous, it.zone]);
-        db.execute_each("INSERT INTO catalog_replicas VALUES ($1, $2, $3)", rows)?;
+        let rows = list.iter().map(|it| values![it.worker, is_previous, it.zone, it.disk.0 as i64]);
+        db.execute_each("INSERT INTO catalog_replicas VALUES ($1, $2, $3, $4)", rows)?;
     }
-    db.advance(VERSION, 1).map(drop)
+    note_change(db)
 }
 
-/// For a recovery that has replaced the rows.
-pub(crate) fn note_recovery(db: &Transaction) -> Result<()> {
+/// For whatever replaces its rows, or the cluster's ids.
+pub(crate) fn note_change(db: &Transaction) -> Result<()> {
     db.advance(VERSION, 1).map(drop)
 }

@@ -87,6 +87,8 @@ pub struct DriverLimits {
 
 #[derive(Clone)]
 pub struct Driver {
+    /// What workers are told as they join.
+    pub host: control::SharedHost,
     pub terms: Arc<Terms>,
     pub file_locations: Arc<file_locations::FileLocations>,
     pub spool: Spool,
@@ -120,9 +122,15 @@ impl Driver {
         workers: TcpListener,
     ) -> Result<Self> {
         let (mailbox, messages) = mpsc::channel();
-        let links =
-            control::accept(workers, Host { name: catalog.name(), cluster: catalog.cluster_id()? });
+        catalog.cluster_id().and_then(|_| catalog.refresh())?;
+        let host = control::SharedHost::from(Host {
+            name: catalog.name(),
+            cluster: catalog.replica_set()?.cluster.clone(),
+            adopts: catalog.restored()? >= Some(pivotwell_catalog::Restored::ToAdopt),
+        });
+        let links = control::accept(workers, host.clone());
         let driver = Self {
+            host,
             terms: Arc::default(),
             file_locations: Arc::default(),
             spool: Spool::new(spool_dir, SPOOL_MEMORY)?,

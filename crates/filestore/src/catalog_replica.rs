@@ -315,7 +315,8 @@ mod tests {
         let commit = CommitId { revision: revision.into(), epoch };
         let mark = ReplicaMark { commit, lineage, versions: [0; 3] };
         let span = RecordSpan { since: since.into(), mark };
-        let end = Some(RecordEnd { span, known: vec![commit], replica_set: Vec::new() });
+        let (replica_set, cluster) = Default::default();
+        let end = Some(RecordEnd { span, known: vec![commit], replica_set, cluster });
         let upload = rand::random();
         folder.extend(&RecordPiece { upload, offset: 0, bytes: vec![since], end: None }).unwrap();
         folder.extend(&RecordPiece { upload, offset: 1, bytes: vec![revision], end }).unwrap();

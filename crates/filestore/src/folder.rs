@@ -32,6 +32,7 @@ use tempfile::NamedTempFile;
 
 use crate::absence::Absence;
 use crate::catalog_replica::ReplicaFile;
+use crate::cluster_mark::ClusterMark;
 use crate::copies::Copies;
 use crate::last_commit::LastCommit;
 use crate::seal::{Sealed, damaged, is_damage, pieces, read};
@@ -48,6 +49,7 @@ const REST_A_COPY: Duration = Duration::from_millis(1);
 
 pub struct Folder {
     pub disk: DiskId,
+    pub cluster: ClusterMark,
     pub replica: ReplicaFile,
     pub absence: Mutex<Absence>,
     path: PathBuf,
@@ -103,6 +105,7 @@ impl Folder {
         let listed_at = Mutex::new(Instant::now());
         let folder = Self {
             disk,
+            cluster: ClusterMark::read(dir),
             replica,
             absence,
             path,
@@ -194,6 +197,7 @@ impl Folder {
 
     pub fn extend_replica(&self, piece: RecordPiece) -> io::Result<ReplicaStatus> {
         self.check_id()?;
+        piece.end.as_ref().map_or(Ok(()), |end| self.cluster.follow(&end.cluster))?;
         let told = self.last_commit.lock().id();
         if let Some((end, told)) = piece.end.as_ref().zip(told)
             && told.revision <= end.span.mark.commit.revision

@@ -15,8 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::absent_is_fine;
 
-/// The revision, the epoch, the time of writing, a hash of the worker's name, [`ReplicaStatus::copied_at`]
-/// and a checksum, in hexadecimal.
+/// The revision, the epoch, the time of writing, a hash of the worker's first name and a checksum, in hexadecimal.
 const COMMIT_ID: &str = "stamp";
 /// One worker's name on each line.
 const REPLICA_SET: &str = ".pivotwell-replica-set";
@@ -26,10 +25,10 @@ pub struct LastCommit {
     id: Option<CommitId>,
     replica_set: Vec<String>,
     was_put_back: bool,
-    copied_at: u64,
-    /// Hashes of the worker's name: now, and when the disk was last told.
+    is_damaged: bool,
+    /// Hashes of the worker's name: now, and when the disk was first told.
     name: u64,
-    told_as: u64,
+    first_name: u64,
 }
 
 impl LastCommit {
@@ -39,8 +38,9 @@ impl LastCommit {
             bytes.map(|it| String::from_utf8_lossy(&it).into_owned())
         };
         let name = xxh3_64(worker.as_bytes()) >> 32;
-        // A damaged line vouches for nothing: it is as if another worker had been told of no commit.
-        let numbers = numbers_in(&text(COMMIT_ID)?).unwrap_or(vec![0, 0, 0, name ^ 1]);
+        let numbers = numbers_in(&text(COMMIT_ID)?);
+        // A damaged line vouches for nothing, though the disk may have been told of any commit.
+        let (is_damaged, numbers) = (numbers.is_none(), numbers.unwrap_or(vec![0, 0]));
         let id = numbers
             .first_chunk()
             .map(|&[revision, epoch]| CommitId { revision, epoch: EpochId(epoch) });
@@ -50,9 +50,8 @@ impl LastCommit {
             None => false,
         };
         let replica_set = text(REPLICA_SET)?.lines().map(str::to_owned).collect();
-        let told_as = numbers.get(3).copied().unwrap_or(name);
-        let (folder, copied_at) = (folder.to_owned(), numbers.get(4).copied().unwrap_or(0));
-        Ok(Self { folder, id, replica_set, was_put_back, copied_at, name, told_as })
+        let (folder, first_name) = (folder.to_owned(), numbers.get(3).copied().unwrap_or(name));
+        Ok(Self { folder, id, replica_set, was_put_back, is_damaged, name, first_name })
     }
 
     pub fn id(&self) -> Option<CommitId> {
@@ -65,8 +64,8 @@ impl LastCommit {
             last_commit: replica.head.map(|head| head.commit).max(self.id),
             replica_set: self.replica_set.clone(),
             was_put_back: self.was_put_back,
-            copied_at: self.copied_at,
-            was_renamed: self.told_as != self.name,
+            has_forgotten: self.is_damaged,
+            was_renamed: self.first_name != self.name,
             ..replica
         }
     }
@@ -82,10 +81,7 @@ impl LastCommit {
                     .write_all(replica_set.join("\n").as_bytes())?;
                 self.replica_set = replica_set.to_vec();
             }
-            if self.was_put_back {
-                self.copied_at = id.revision;
-            }
-            (self.id, self.was_put_back, self.told_as) = (Some(id), false, self.name);
+            (self.id, self.was_put_back, self.is_damaged) = (Some(id), false, false);
         }
         self.write()
     }
@@ -98,12 +94,15 @@ impl LastCommit {
             let written = if self.was_put_back { 0 } else { now.as_micros() };
             let line = |id: CommitId| {
                 let words = format!(
-                    "{:016x} {} {written:016x} {:08x} {:016x}",
-                    id.revision, id.epoch, self.told_as, self.copied_at
+                    "{:016x} {} {written:016x} {:08x}",
+                    id.revision, id.epoch, self.first_name
                 );
                 format!("{words} {:016x}\n", xxh3_64(words.as_bytes()))
             };
-            self.id.map(line).unwrap_or_default()
+            match self.is_damaged {
+                true => "damaged\n".into(),
+                false => self.id.map(line).unwrap_or_default(),
+            }
         };
         dated::write(&file, line).map(|()| file)
     }
@@ -137,12 +136,10 @@ mod tests {
         assert!(read().was_put_back);
         read().advance(id, &set).unwrap();
         assert!(!read().was_put_back);
-        read().advance(CommitId { revision: 9, ..id }, &set).unwrap();
-        assert_eq!(read().copied_at, 7);
     }
 
     #[test]
-    fn a_disk_shows_a_new_name_until_it_is_told_under_it() {
+    fn a_disk_remembers_the_name_under_which_it_was_first_told() {
         let dir = tempfile::tempdir().unwrap();
         let read = |worker| LastCommit::read(dir.path(), worker).unwrap();
         let was_renamed = |worker| read(worker).describe(ReplicaStatus::default()).was_renamed;
@@ -151,7 +148,7 @@ mod tests {
         read("b").write().unwrap();
         assert_eq!(["a", "b"].map(was_renamed), [false, true]);
         read("b").advance(id, &[]).unwrap();
-        assert_eq!(["a", "b"].map(was_renamed), [true, false]);
+        assert_eq!(["a", "b"].map(was_renamed), [false, true]);
     }
 
     #[test]
@@ -168,7 +165,7 @@ mod tests {
             read().write().unwrap();
             let status = read().describe(ReplicaStatus::default());
             let is_void =
-                status.was_renamed && status.last_commit.is_some_and(|it| it.revision == 0);
+                status.has_forgotten && status.last_commit.is_some_and(|it| it.revision == 0);
             assert!(is_void || damaged.eq_ignore_ascii_case(&line), "{bit}: {status:?}");
         }
     }
@@ -181,10 +178,10 @@ mod tests {
         assert_eq!(last.id, Some(CommitId { revision: 31, epoch: EpochId(255) }));
         assert!(!last.was_put_back);
 
-        let words = "000000000000001f 00000000000000ff 7fffffffffffffff 00000001";
+        let words = "000000000000001f 00000000000000ff 7fffffffffffffff 00000001 0000000000000007";
         let line = format!("{words} {:016x}\n", xxh3_64(words.as_bytes()));
         fs::write(dir.path().join(COMMIT_ID), line).unwrap();
         let checked = LastCommit::read(dir.path(), "a").unwrap();
-        assert_eq!((checked.id, checked.told_as, checked.copied_at), (last.id, 1, 0));
+        assert_eq!((checked.id, checked.first_name), (last.id, 1));
     }
 }

@@ -12,6 +12,7 @@
 mod absence;
 mod backups;
 mod catalog_replica;
+mod cluster_mark;
 mod copies;
 mod copying;
 mod folder;
@@ -41,6 +42,7 @@ use pivotwell_transport::flight::Client;
 use tokio::runtime::Handle;
 
 pub use crate::backups::BackupPlaces;
+pub use crate::cluster_mark::ClusterMark;
 use crate::folder::Folder;
 pub use crate::folder::stored_bytes;
 use crate::hangs::HangDetector;
@@ -116,6 +118,10 @@ impl FileStore {
 
     pub fn mount(&self) -> Mount {
         Mount { id: self.disk(), run: self.0.run }
+    }
+
+    pub fn cluster(&self) -> &ClusterMark {
+        &self.0.folder.cluster
     }
 
     /// The process must start again, since it goes on answering for the old one.

@@ -54,7 +54,8 @@ impl FileService for FileStore {
             FileRequest::Lacks(files) => {
                 self.clone().lacking(files).map(last).into_stream().boxed()
             }
-            FileRequest::Remember { commit, replica_set } => self.reply(move |folder| {
+            FileRequest::Remember { commit, replica_set, cluster } => self.reply(move |folder| {
+                folder.cluster.follow(&cluster)?;
                 folder.remember(commit, &replica_set).map(|()| FileReply::Done)
             }),
             FileRequest::DescribeReplica => {

@@ -3,6 +3,7 @@
 
 mod adaptation;
 mod buckets;
+mod cluster_ids;
 mod error;
 pub mod forecast;
 mod format;
@@ -34,6 +35,7 @@ mod zone;
 
 pub use adaptation::*;
 pub use buckets::*;
+pub use cluster_ids::*;
 pub use error::*;
 pub use format::*;
 pub use fragment::*;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Csv, Error, FieldId, File, QueryId};
+use crate::{Bytes, ClusterIds, Csv, Error, FieldId, File, QueryId};
 
 /// A worker's folder of stored files. It is drawn at random when the folder is made, so a worker
 /// whose disk was emptied has a new one.
@@ -263,7 +263,7 @@ pub enum FileRequest {
     Lacks(Vec<FileId>),
     /// Remember this commit and the workers that keep the catalog's replicas, on disk, unless a later
     /// commit is remembered.
-    Remember { commit: CommitId, replica_set: Vec<String> },
+    Remember { commit: CommitId, replica_set: Vec<String>, cluster: ClusterIds },
     /// If `fence`, no [`Self::Remove`] that rests on an earlier inventory is obeyed from now on.
     Inventory { fence: bool, scope: InventoryScope },
     /// `set_aside` are moved to a folder in which only a person deletes.
@@ -297,9 +297,9 @@ pub struct ReplicaStatus {
     pub replica_set: Vec<String>,
     /// Its folder has been put back from a copy since it was last told, so it may have forgotten more.
     pub was_put_back: bool,
-    /// The first revision that it was told of after it had last been put back, or else 0.
-    pub copied_at: u64,
-    /// Its worker had another name when it was last told, so it knows nothing of what this name was sent.
+    /// Its note of the last commit has been damaged since it was last told.
+    pub has_forgotten: bool,
+    /// Its worker had another name when it was first told, so it is not a new disk of this name.
     pub was_renamed: bool,
     /// Its worker has been stopped, paused or cut off since it was last told.
     pub was_away: bool,
@@ -345,6 +345,7 @@ pub struct RecordEnd {
     /// Commits that the sender's catalog has, or has given up: the last of each epoch that matters.
     pub known: Vec<CommitId>,
     pub replica_set: Vec<String>,
+    pub cluster: ClusterIds,
 }
 
 impl RecordEnd {
@@ -363,7 +364,7 @@ impl ReplicaStatus {
 
     /// Whether it must be told of the last commit again before it can vouch for a catalog.
     pub fn is_suspect(&self) -> bool {
-        self.was_put_back || self.was_renamed
+        self.was_put_back || self.has_forgotten
     }
 
     /// All that it remembers, the latest first.

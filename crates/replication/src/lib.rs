@@ -31,7 +31,7 @@ pub use agenda::Agenda;
 pub use discrepancies::Discrepancies;
 pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
 pub use file_index::{FileIndex, FileTotals, Placement, PlacementGroup, StoredFile};
-pub use history::{History, Standing, Witness};
+pub use history::{History, Refusal};
 pub use merging::{SmallFiles, last_to_merge, to_merge};
 pub use proof::{Evidence, LocalRecord, Origin, Report, Verdict, judge, renews};
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};

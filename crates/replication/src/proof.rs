@@ -9,9 +9,9 @@
 
 use std::collections::BTreeMap;
 
-use pivotwell_protocol::{CommitId, ReplicaStatus};
+use pivotwell_protocol::{CommitId, DiskId, ReplicaStatus};
 
-use crate::{Epochs, ReplicaSet, has_leapt};
+use crate::{Epochs, Replica, ReplicaSet, has_leapt};
 
 /// What a worker's disk says of the catalog.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -22,7 +22,7 @@ pub enum Report {
     Silent,
     /// `pivotwell cluster` has been started without it, which is the word that it is gone.
     Removed,
-    /// It holds no commit id that it was told under this name, so it may lack any.
+    /// It holds no commit id, or its worker has another disk now. So it may have had any commit.
     Empty,
     /// The catalog has its last commit, but its folder has been put back from a copy.
     PutBack,
@@ -49,8 +49,8 @@ pub enum LocalRecord {
 pub struct Evidence<'a> {
     /// As the catalog records it.
     pub set: &'a ReplicaSet,
-    /// Of all workers that the catalog lists or that have joined, by name.
-    pub reports: &'a BTreeMap<String, Report>,
+    /// Of all disks that the catalog lists or that have joined.
+    pub reports: &'a BTreeMap<DiskId, Report>,
     pub local_record: LocalRecord,
     pub origin: Origin,
     pub has_commits: bool,
@@ -75,8 +75,6 @@ pub enum Verdict {
     Waiting,
     /// Too many disks have been emptied. Only an administrator can say to go on.
     Unprovable,
-    /// It was recovered from what its replicas have since [disowned](crate::History::judge_tentative).
-    Disowned,
 }
 
 impl Report {
@@ -84,7 +82,7 @@ impl Report {
         match status.last_commit {
             _ if epochs.first_unknown(status).is_some() => Self::Ahead,
             None => Self::Empty,
-            Some(_) if status.was_renamed => Self::Empty,
+            Some(_) if status.has_forgotten => Self::Empty,
             Some(_) if status.was_put_back => Self::PutBack,
             Some(_) if status.was_away => Self::WasAway,
             Some(_) => Self::Agrees,
@@ -95,13 +93,10 @@ impl Report {
         matches!(self, Self::Unheard | Self::Silent)
     }
 
-    /// What a disk says for a name that it had before. Another disk may have had that name since, and
-    /// taken later commits, so it is no better than a copy that has been put back.
-    pub fn for_former_name(status: &ReplicaStatus, epochs: &Epochs) -> Self {
-        Self::of(
-            &ReplicaStatus { was_renamed: false, was_put_back: true, ..status.clone() },
-            epochs,
-        )
+    /// What this report of `disk` comes to for the `replica` whose worker has that disk now.
+    pub fn in_place_of(self, replica: &Replica, disk: DiskId) -> Self {
+        let is_its_own = disk == replica.disk || replica.is_only_a_name();
+        if is_its_own || self.is_silent() { self } else { Self::Empty }
     }
 }
 
@@ -121,7 +116,7 @@ impl Evidence<'_> {
     /// Whether a proof needs disks that may have been rolled back. If it is wrong, they will have followed
     /// two histories, so the catalog must not [outvote](crate::History::outvotes) the other.
     pub fn rests_on_doubtful_disks(&self) -> bool {
-        let is_doubtful = |worker: &str| match self.reports.get(worker) {
+        let is_doubtful = |disk| match self.reports.get(&disk) {
             Some(Report::Agrees) => false,
             Some(Report::WasAway) => !self.is_vouched_for(),
             _ => true,
@@ -142,15 +137,15 @@ pub fn judge(evidence: &Evidence<'_>) -> Verdict {
     if local_record == LocalRecord::Ahead || reports.values().any(|it| *it == Report::Ahead) {
         return Verdict::Stale;
     }
-    let report = |worker: &str| reports.get(worker).copied().unwrap_or(Report::Unheard);
+    let report = |disk| reports.get(&disk).copied().unwrap_or(Report::Unheard);
     // Once all have answered, none is left to know better.
-    let are_all_heard = set.workers().all(|it| report(it) != Report::Unheard);
+    let are_all_heard = set.disks().all(|it| report(it) != Report::Unheard);
     let is_vouched_for = evidence.is_vouched_for();
-    let is_unknown = |worker: &str| match report(worker) {
+    let is_unknown = |disk| match report(disk) {
         Report::Unheard | Report::Silent => true,
         Report::Empty => has_commits || origin != Origin::Same,
         Report::Removed => !is_vouched_for,
-        Report::PutBack => set.workers().any(|it| report(it).is_silent()),
+        Report::PutBack => set.disks().any(|it| report(it).is_silent()),
         Report::WasAway => !are_all_heard && !is_vouched_for,
         // A worker cannot tell a coordinator that is down from one that has gone on out of its reach.
         Report::Agrees => !are_all_heard && origin == Origin::Copy,
@@ -160,7 +155,7 @@ pub fn judge(evidence: &Evidence<'_>) -> Verdict {
         true => origin == Origin::Same && (is_vouched_for || !has_commits),
         false => !set.could_hide_a_commit(is_unknown),
     };
-    let mut all = set.workers().map(report).chain(reports.values().copied());
+    let mut all = set.disks().map(report).chain(reports.values().copied());
     match is_current {
         true => Verdict::Current,
         false if all.any(Report::is_silent) => Verdict::Waiting,
@@ -171,12 +166,11 @@ pub fn judge(evidence: &Evidence<'_>) -> Verdict {
 /// Whether a proof still holds, by what the replicas have said since a statement began.
 ///
 /// If all have answered, it also holds though most have been emptied, so that they are filled again.
-pub fn renews(set: &ReplicaSet, report: impl Fn(&str) -> Report) -> bool {
-    let is_silent = |it: &str| report(it).is_silent();
-    let is_unknown =
-        |it: &str| is_silent(it) || matches!(report(it), Report::Empty | Report::PutBack);
-    set.workers().all(|it| report(it) != Report::Ahead)
-        && !(set.workers().any(is_silent) && set.could_hide_a_commit(is_unknown))
+pub fn renews(set: &ReplicaSet, report: impl Fn(DiskId) -> Report) -> bool {
+    let is_silent = |it| report(it).is_silent();
+    let is_unknown = |it| is_silent(it) || matches!(report(it), Report::Empty | Report::PutBack);
+    set.disks().all(|it| report(it) != Report::Ahead)
+        && !(set.disks().any(is_silent) && set.could_hide_a_commit(is_unknown))
 }
 
 #[cfg(test)]
@@ -186,12 +180,12 @@ mod tests {
     use super::Report::*;
     use super::Verdict::*;
     use super::*;
-    use crate::Replica;
 
-    fn named(reports: &[Report]) -> (ReplicaSet, BTreeMap<String, Report>) {
-        let named = reports.iter().enumerate().map(|(at, it)| (at.to_string(), *it));
+    fn named(reports: &[Report]) -> (ReplicaSet, BTreeMap<DiskId, Report>) {
+        let named = reports.iter().enumerate().map(|(at, it)| (DiskId(at as u64), *it));
         let reports = BTreeMap::from_iter(named);
-        let members = reports.keys().map(|it| Replica { worker: it.clone(), zone: None });
+        let members =
+            reports.keys().map(|&disk| Replica { worker: disk.to_string(), disk, zone: None });
         (ReplicaSet { members: members.collect(), previous: Vec::new() }, reports)
     }
 
@@ -255,7 +249,7 @@ mod tests {
             (&[], true),
         ] {
             let (set, reports) = named(reports);
-            assert_eq!(renews(&set, |it| reports[it]), expected, "{reports:?}");
+            assert_eq!(renews(&set, |it| reports[&it]), expected, "{reports:?}");
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Which workers keep a replica of the catalog, which of them make a commit quorum, and how the set
+//! Which disks keep a replica of the catalog, which of them make a commit quorum, and how the set
 //! changes.
 //!
 //! The catalog records the set, so a quorum does not shrink when workers fail. A commit is confirmed
@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use pivotwell_protocol::Holder;
+use pivotwell_protocol::{DiskId, Holder};
 
 /// The most members that a set is given.
 pub const MOST_REPLICAS: usize = 5;
@@ -23,8 +23,9 @@ const FEWEST_BY_DRAINING: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Replica {
-    /// A worker that comes back with an empty disk is the same member, and is filled again.
+    /// The name by which administrators know it. It identifies nothing.
     pub worker: String,
+    pub disk: DiskId,
     /// A worker without a zone is in one of its own.
     pub zone: Option<String>,
 }
@@ -60,29 +61,31 @@ pub enum Availability {
 
 impl ReplicaSet {
     /// All that a commit is sent to. One that is in both lists comes twice.
-    pub fn workers(&self) -> impl Iterator<Item = &str> + Clone {
-        self.members.iter().chain(&self.previous).map(|replica| &*replica.worker)
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> + Clone {
+        self.members.iter().chain(&self.previous)
     }
 
-    pub fn contains(&self, worker: &str) -> bool {
-        self.workers().any(|member| member == worker)
+    pub fn disks(&self) -> impl Iterator<Item = DiskId> + Clone {
+        self.replicas().map(|it| it.disk)
     }
 
-    /// Whether a disk whose worker has been renamed may stand for its `former` name, until the set has
-    /// followed. It must not count twice toward one quorum.
-    pub fn lets_stand_in(&self, former: &str, now: &str) -> bool {
-        let has = |list: &[Replica], worker| list.iter().any(|it| it.worker == worker);
-        self.contains(former) && !self.lists().any(|list| has(list, former) && has(list, now))
+    /// For messages.
+    pub fn names(&self) -> Vec<String> {
+        BTreeSet::from_iter(self.replicas().map(|it| it.worker.clone())).into_iter().collect()
     }
 
-    /// Whether a commit is confirmed once these workers have it.
-    pub fn is_quorum(&self, has_it: impl Fn(&str) -> bool) -> bool {
+    pub fn contains(&self, disk: DiskId) -> bool {
+        self.disks().any(|member| member == disk)
+    }
+
+    /// Whether a commit is confirmed once these disks have it.
+    pub fn is_quorum(&self, has_it: impl Fn(DiskId) -> bool) -> bool {
         self.lists().all(|list| is_quorum_of(list, &has_it))
     }
 
-    /// Whether a commit that a catalog with this set lacks could be on these workers alone, and yet
+    /// Whether a commit that a catalog with this set lacks could be on these disks alone, and yet
     /// have been confirmed.
-    pub fn could_hide_a_commit(&self, is_unknown: impl Fn(&str) -> bool) -> bool {
+    pub fn could_hide_a_commit(&self, is_unknown: impl Fn(DiskId) -> bool) -> bool {
         self.members.is_empty() || self.lists().any(|list| is_quorum_of(list, &is_unknown))
     }
 
@@ -99,7 +102,7 @@ impl ReplicaSet {
     pub fn wanted(&self, candidates: &[Candidate]) -> Vec<Replica> {
         let (mut preferred, mut overdue, mut draining) = (Vec::new(), Vec::new(), Vec::new());
         for member in self.settled() {
-            let candidate = candidates.iter().find(|it| it.replica.worker == member.worker);
+            let candidate = candidates.iter().find(|it| it.replica.disk == member.disk);
             let member = candidate.map_or(member, |it| &it.replica);
             match candidate.map_or(Availability::Away, |it| it.availability) {
                 Availability::Serving | Availability::Away => preferred.push(member),
@@ -109,7 +112,7 @@ impl ReplicaSet {
             }
         }
         let serving = candidates.iter().filter(|it| it.availability == Availability::Serving);
-        let is_new = |it: &&Replica| self.settled().iter().all(|old| old.worker != it.worker);
+        let is_new = |it: &&Replica| self.settled().iter().all(|old| old.disk != it.disk);
         preferred.extend(serving.map(|it| &it.replica).filter(is_new));
         let mut wanted = spread(preferred);
         let short = FEWEST_BY_ABSENCE.saturating_sub(wanted.len());
@@ -131,15 +134,14 @@ impl ReplicaSet {
 
     /// What to record in its place, if the catalog still has this set by then.
     pub fn next(&self, candidates: &[Candidate]) -> Option<Self> {
-        let is_up_to_date = |worker: &str| {
-            candidates.iter().any(|it| it.replica.worker == worker && it.is_up_to_date)
-        };
+        let is_up_to_date =
+            |disk| candidates.iter().any(|it| it.replica.disk == disk && it.is_up_to_date);
         if !self.previous.is_empty() && self.is_quorum(is_up_to_date) {
             return Some(Self { members: self.members.clone(), previous: Vec::new() });
         }
         // A new member with an empty disk could not vouch for the catalog after a restart.
         let is_ready = |it: &&Candidate| {
-            it.is_up_to_date || self.settled().iter().any(|old| old.worker == it.replica.worker)
+            it.is_up_to_date || self.settled().iter().any(|old| old.disk == it.replica.disk)
         };
         let members = self.wanted(&Vec::from_iter(candidates.iter().filter(is_ready).cloned()));
         let next = Self { members, previous: self.settled().to_vec() };
@@ -149,16 +151,20 @@ impl ReplicaSet {
 
     /// Whether the draining workers must stay until the set has changed: those that serve are no quorum
     /// without them, and would be one of the next set, with the help of those that are `coming`.
-    pub fn awaits_handover(&self, candidates: &[Candidate], coming: impl Fn(&str) -> bool) -> bool {
+    pub fn awaits_handover(
+        &self,
+        candidates: &[Candidate],
+        coming: impl Fn(DiskId) -> bool,
+    ) -> bool {
         let mut hoped = candidates.to_vec();
-        for it in hoped.iter_mut().filter(|it| coming(&it.replica.worker)) {
+        for it in hoped.iter_mut().filter(|it| coming(it.replica.disk)) {
             if matches!(it.availability, Availability::Away | Availability::Overdue) {
                 it.availability = Availability::Serving;
             }
         }
-        let serves = |all: &[Candidate], worker: &str| {
+        let serves = |all: &[Candidate], disk: DiskId| {
             let mut serving = all.iter().filter(|it| it.availability == Availability::Serving);
-            serving.any(|it| it.replica.worker == worker)
+            serving.any(|it| it.replica.disk == disk)
         };
         let next = Self { members: self.wanted(&hoped), previous: Vec::new() };
         !self.is_quorum(|it| serves(candidates, it))
@@ -174,13 +180,29 @@ impl ReplicaSet {
         (rest.lists().count() == self.lists().count() && rest != *self).then_some(rest)
     }
 
+    /// The set to go on with, if some of its workers have come back with other disks, and so it has no
+    /// quorum. To start a worker under a replica's name is the administrator's word that its disk is gone.
+    pub fn with_successors(&self, successor: impl Fn(&Replica) -> Option<Replica>) -> Self {
+        // The recorded names may be out of date, so two members may have the same one.
+        let mut successors = Vec::<(DiskId, Replica)>::new();
+        for old in self.replicas() {
+            let is_free = |new: &Replica| successors.iter().all(|(_, it)| it.disk != new.disk);
+            successors.extend(successor(old).filter(is_free).map(|new| (old.disk, new)));
+        }
+        let follow = |list: &[Replica]| {
+            let next = |old: &Replica| successors.iter().find(|it| it.0 == old.disk);
+            let all = list.iter().map(|old| next(old).map_or(old, |it| &it.1).clone());
+            BTreeSet::from_iter(all).into_iter().collect()
+        };
+        Self { members: follow(&self.members), previous: follow(&self.previous) }
+    }
+
     /// The set to go on with, if an administrator says that only the `present` workers are left.
     /// `None` if they are a quorum of this one, or there are none.
     pub fn forced(&self, present: &[Replica]) -> Option<Self> {
-        let is_present = |worker: &str| present.iter().any(|it| it.worker == worker);
+        let is_present = |disk| present.iter().any(|it| it.disk == disk);
         let mut preferred = Vec::from_iter(present);
-        preferred.sort_by_key(|it| (!self.contains(&it.worker), &it.worker));
-        preferred.dedup_by_key(|it| &it.worker);
+        preferred.sort_by_key(|it| (!self.contains(it.disk), &it.worker));
         let mut members = spread(preferred);
         members.sort();
         let is_enough = !self.members.is_empty() && self.is_quorum(is_present);
@@ -190,18 +212,24 @@ impl ReplicaSet {
 
 impl From<&Holder> for Replica {
     fn from(holder: &Holder) -> Self {
-        Self { worker: holder.name.clone(), zone: holder.zone.clone() }
+        Self { worker: holder.name.clone(), disk: holder.disk, zone: holder.zone.clone() }
     }
 }
 
 impl Replica {
-    fn failure_domain(&self) -> Result<&str, &str> {
-        self.zone.as_deref().ok_or(&self.worker)
+    /// An earlier version recorded only its name, and the catalog lists no single disk under that. Until
+    /// the set changes, it has a small number, and the disk that has the name speaks for it.
+    pub fn is_only_a_name(&self) -> bool {
+        self.disk.0 <= u16::MAX.into()
+    }
+
+    fn failure_domain(&self) -> Result<&str, DiskId> {
+        self.zone.as_deref().ok_or(self.disk)
     }
 }
 
-fn is_quorum_of(list: &[Replica], has_it: impl Fn(&str) -> bool) -> bool {
-    let holders = Vec::from_iter(list.iter().filter(|it| has_it(&it.worker)));
+fn is_quorum_of(list: &[Replica], has_it: impl Fn(DiskId) -> bool) -> bool {
+    let holders = Vec::from_iter(list.iter().filter(|it| has_it(it.disk)));
     2 * holders.len() > list.len() && count_zones(holders) >= count_zones(list).min(2)
 }
 
@@ -227,10 +255,19 @@ mod tests {
     use super::Availability::*;
     use super::*;
 
+    fn disk(name: &str) -> DiskId {
+        DiskId(u64::from_str_radix(name, 36).unwrap())
+    }
+
+    fn among(names: &str) -> impl Fn(DiskId) -> bool {
+        move |id| names.split_whitespace().any(|it| disk(it) == id)
+    }
+
     /// A worker's zone is its name's first letter, unless that is `w`.
     fn replicas(names: &str) -> Vec<Replica> {
         let replica = |name: &str| Replica {
             worker: name.into(),
+            disk: disk(name),
             zone: Some(name[..1].to_owned()).filter(|zone| zone != "w"),
         };
         names.split_whitespace().map(replica).collect()
@@ -263,7 +300,7 @@ mod tests {
             ("w3 w4 w5", "w1 w2 w3", "w3 w4 w5", false),
             ("w3 w4 w5", "w1 w2 w3", "w2 w3 w4", true),
         ] {
-            let is_quorum = set(members, previous).is_quorum(|it| holders.contains(it));
+            let is_quorum = set(members, previous).is_quorum(among(holders));
             assert_eq!(is_quorum, expected, "{holders} of {members} and {previous}");
         }
     }
@@ -280,8 +317,8 @@ mod tests {
             ("w1 w2 w3", "", &[("w1", Draining), ("w2 w3", Serving), ("w4", Away)], "w4", false),
             ("w1 w2 w3", "", &[("w1 w2 w3", Draining)], "", false),
         ] {
-            let awaits = set(members, previous)
-                .awaits_handover(&candidates(workers), |it| coming.contains(it));
+            let awaits =
+                set(members, previous).awaits_handover(&candidates(workers), among(coming));
             assert_eq!(awaits, expected, "{members} with {workers:?}");
         }
     }
@@ -322,12 +359,20 @@ mod tests {
     }
 
     #[test]
-    fn a_renamed_disk_never_counts_twice() {
-        assert!(set("w1 w2", "").lets_stand_in("w1", "w8"));
-        assert!(set("w8 w9", "w1 w2").lets_stand_in("w1", "w8"));
-        assert!(!set("w1 w2 w3", "").lets_stand_in("w1", "w2"));
-        assert!(!set("w1 w2", "").lets_stand_in("w1", "w1"));
-        assert!(!set("w8 w9", "").lets_stand_in("w1", "w8"));
+    fn a_renamed_disk_keeps_its_place_and_a_namesake_has_none() {
+        let (before, mut workers) = (set("w1 w2", ""), candidates(&[("w1 w2", Serving)]));
+        workers[0].replica.worker = "w9".into();
+        let renamed = before.next(&workers).unwrap().next(&workers).unwrap();
+        assert_eq!(renamed.names(), ["w2", "w9"]);
+        assert!(renamed.is_quorum(among("w1 w2")));
+        workers[1].replica.disk = disk("w7");
+        assert_eq!(before.next(&workers), None);
+    }
+
+    #[test]
+    fn a_successor_never_counts_twice() {
+        let next = set("w1 w2 w3", "w1 w2").with_successors(|_| replicas("w7").pop());
+        assert_eq!(next, set("w2 w3 w7", "w2 w7"));
     }
 
     #[test]

@@ -11,13 +11,15 @@ mod silence;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::marker::PhantomData;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use pivotwell_protocol::{Error, Hello, Order, Report, Result, SqlState};
+use parking_lot::Mutex;
+use pivotwell_protocol::{ClusterIds, Error, Hello, Order, Report, Result, SqlState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -57,8 +59,34 @@ pub fn version() -> &'static str {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Host {
     pub name: String,
-    /// The id of its catalog.
-    pub cluster: String,
+    pub cluster: ClusterIds,
+    /// Its catalog was restored to adopt the folders that have its former ids, so those take the current
+    /// one as they join. Otherwise they do when they are first told of a commit.
+    pub adopts: bool,
+}
+
+/// A coordinator's cluster may take a new id while it runs.
+#[derive(Clone)]
+pub struct SharedHost {
+    host: Arc<Mutex<Host>>,
+    last_stranger: Arc<Mutex<Option<String>>>,
+}
+
+impl From<Host> for SharedHost {
+    fn from(host: Host) -> Self {
+        Self { host: Arc::new(host.into()), last_stranger: Arc::default() }
+    }
+}
+
+impl SharedHost {
+    pub fn set_cluster(&self, cluster: &ClusterIds) {
+        self.host.lock().cluster.clone_from(cluster);
+    }
+
+    /// The cluster of the last worker that was refused for belonging to another.
+    pub fn last_stranger(&self) -> Option<String> {
+        self.last_stranger.lock().clone()
+    }
 }
 
 /// Whom a worker works for already.
@@ -71,11 +99,11 @@ pub struct Allegiance {
 
 impl Allegiance {
     /// Another cluster is [`SqlState::INVALID_CATALOG_NAME`].
-    pub fn check(&self, Host { name, cluster }: &Host) -> Result<()> {
-        if let Some(own) = self.cluster.as_ref().filter(|own| !is_same_cluster(own, cluster)) {
+    pub fn check(&self, Host { name, cluster, .. }: &Host) -> Result<()> {
+        if let Some(own) = self.cluster.as_ref().filter(|own| !cluster.include(own)) {
             let message = format!(
-                "the worker belongs to another cluster: its catalog is {own}, and that of {name} \
-                 is {cluster}"
+                "the worker belongs to another cluster: its id is {own}, and that of {name} is {}",
+                cluster.current
             );
             return Err(Error::new(SqlState::INVALID_CATALOG_NAME, message));
         }
@@ -87,16 +115,6 @@ impl Allegiance {
             false => Ok(()),
         }
     }
-}
-
-/// The length of a cluster's random id.
-pub const ID_CHARACTERS: usize = 36;
-/// So many of them tell it from any other. A worker's disk may have damaged the rest.
-pub const TELLING_CHARACTERS: usize = 28;
-
-fn is_same_cluster(noted: &str, id: &str) -> bool {
-    let alike = noted.chars().zip(id.chars()).filter(|(one, other)| one == other);
-    noted == id || alike.count() >= TELLING_CHARACTERS
 }
 
 fn put_standing(headers: &mut MetadataMap, standing: &impl Serialize) {
@@ -122,12 +140,15 @@ pub struct WorkerLink {
 
 /// Serves `listener` for as long as the returned stream is polled, and yields each worker that
 /// says hello. Workers that no other worker connects take their detours here too.
-pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLink> {
+pub fn accept(
+    listener: TcpListener,
+    host: impl Into<SharedHost>,
+) -> BoxStream<'static, WorkerLink> {
     let (links, accepted) = mpsc::unbounded_channel();
     let (claims, manifests) = (Claims::default(), OfferedManifests::default());
     let routes = crate::flight::forwarding(manifests.clone()).add_service(Control {
         links,
-        host,
+        host: host.into(),
         claims,
         manifests,
     });
@@ -187,7 +208,7 @@ fn broken(status: Status) -> Error {
 #[derive(Clone)]
 struct Control {
     links: mpsc::UnboundedSender<WorkerLink>,
-    host: Host,
+    host: SharedHost,
     claims: Claims,
     manifests: OfferedManifests,
 }
@@ -206,11 +227,14 @@ impl Control {
             tracing::warn!(peer = ?request.remote_addr(), refusal, "refused a worker");
             return Err(Status::failed_precondition(refusal));
         }
-        standing::<Allegiance>(request.metadata())?.check(&self.host).map_err(|refusal| {
+        let host = self.host.host.lock().clone();
+        let allegiance = standing::<Allegiance>(request.metadata())?;
+        allegiance.check(&host).map_err(|refusal| {
             if refusal.state != SqlState::INVALID_CATALOG_NAME {
                 return Status::already_exists(refusal.message);
             }
             tracing::warn!(peer = ?request.remote_addr(), %refusal, "refused a worker");
+            self.host.last_stranger.lock().clone_from(&allegiance.cluster);
             Status::permission_denied(refusal.message)
         })?;
         let mut incoming = request.into_inner();
@@ -235,7 +259,7 @@ impl Control {
         let outgoing = UnboundedReceiverStream::new(outgoing).take_until(abandoned);
         let mut response =
             Response::new(outgoing.map(move |order| Ok(unfetched.send(order))).boxed());
-        put_standing(response.metadata_mut(), &self.host);
+        put_standing(response.metadata_mut(), &host);
         Ok(response)
     }
 }

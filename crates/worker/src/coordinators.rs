@@ -1,15 +1,15 @@
 //! The coordinators that a worker works for: those that it was given, and those that they name.
 //!
-//! It has at most one stream to each, by name, and all belong to one cluster. That is the one that
-//! it first joined with its folder, since query ids and stored files mean nothing in another.
+//! It has at most one stream to each, by name, and all belong to one cluster. That is the one whose
+//! id its folder has, since query ids and stored files mean nothing in another.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use pivotwell_filestore::FileStore;
 use pivotwell_protocol::{Error, Order, Report, Result, SqlState};
 use pivotwell_transport::control::{self, Allegiance, Host};
 use tokio::sync::mpsc;
@@ -27,19 +27,14 @@ const FOR_ITS_DISK: Duration = Duration::from_secs(4);
 /// The machine of a coordinator that has stopped refuses a call sooner. One that is cut off may still run.
 const FOR_AN_ANSWER: Duration = Duration::from_secs(1);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each holds the cluster's id, so that damage to one does not let the disk join another cluster.
-const CLUSTER_FILES: [&str; 2] = ["cluster", "cluster.copy"];
 
+#[derive(Default)]
 pub struct Coordinators {
-    cluster_files: [PathBuf; 2],
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    cluster: Option<String>,
-    /// The folder does not have that id yet.
-    is_unrecorded: bool,
     ever_joined: bool,
     joined: BTreeSet<String>,
     /// The address of each by its name, as one of them last listed them.
@@ -47,61 +42,39 @@ struct State {
 }
 
 impl State {
-    fn allegiance(&self) -> Allegiance {
-        Allegiance { cluster: self.cluster.clone(), joined: self.joined.clone() }
+    fn allegiance(&self, stored: &FileStore) -> Allegiance {
+        Allegiance { cluster: stored.cluster().id(), joined: self.joined.clone() }
     }
 }
 
 impl Coordinators {
-    pub fn new(dir: &Path) -> Self {
-        let cluster_files = CLUSTER_FILES.map(|name| dir.join(name));
-        let cluster = cluster_files.iter().find_map(|file| read_cluster_id(file));
-        Self { cluster_files, state: Mutex::new(State { cluster, ..State::default() }) }
-    }
-
     pub fn list(&self, coordinators: BTreeMap<String, String>) {
         self.state.lock().listed = coordinators;
     }
 
     /// Two calls may be under way at once, so this checks again what the coordinator has checked.
-    ///
-    /// A used disk that has lost its cluster's id may have met another cluster. It records that one's id
-    /// only once it no longer `awaits_its_catalog`.
-    fn admit(&self, host: &Host, awaits_its_catalog: bool) -> Result<()> {
-        let mut state = self.state.lock();
-        state.allegiance().check(host)?;
-        if state.cluster.is_none() && awaits_its_catalog {
-            state.is_unrecorded = true;
-        } else if state.cluster.as_ref() != Some(&host.cluster) {
-            self.record(&host.cluster)?;
-        } else if !state.ever_joined {
-            // One of the files may be damaged or missing. The other serves if this fails.
-            drop(self.record(&host.cluster));
+    fn admit(&self, host: &Host, stored: &FileStore) -> Result<()> {
+        let (mut state, mark) = (self.state.lock(), stored.cluster());
+        state.allegiance(stored).check(host)?;
+        let is_former = mark.id().is_some_and(|own| !host.cluster.is_current(&own));
+        // A used disk that has lost its cluster's id may have met another cluster.
+        if mark.id().is_none() && stored.awaits_its_catalog()
+            || !is_former && state.ever_joined
+            || is_former && !host.adopts
+        {
+            mark.assume(&host.cluster.current);
+        } else {
+            mark.follow(&host.cluster).map_err(|cause| {
+                Error::new(SqlState::IO_ERROR, format!("cannot write the cluster's id: {cause}"))
+            })?;
+        }
+        if is_former && host.adopts && !state.joined.is_empty() {
+            tracing::warn!("a restored catalog has adopted this worker, so it starts again");
+            pivotwell_containment::restart::now();
         }
         state.joined.insert(host.name.clone());
-        (state.cluster, state.ever_joined) = (Some(host.cluster.clone()), true);
+        state.ever_joined = true;
         Ok(())
-    }
-
-    fn record(&self, cluster: &str) -> Result<()> {
-        let is_right =
-            |file: &PathBuf| std::fs::read(file).is_ok_and(|it| it == cluster.as_bytes());
-        self.cluster_files.iter().filter(|file| !is_right(file)).try_for_each(|file| {
-            let draft = file.with_extension("new");
-            let written =
-                std::fs::write(&draft, cluster).and_then(|()| std::fs::rename(&draft, file));
-            written.map_err(|cause| {
-                Error::new(SqlState::IO_ERROR, format!("cannot write {}: {cause}", file.display()))
-            })
-        })
-    }
-
-    /// Makes up for what [`Self::admit`] has put off. After a failure, the next call tries again.
-    fn record_late(&self, awaits_its_catalog: impl Fn() -> bool) {
-        let mut state = self.state.lock();
-        if state.is_unrecorded && !awaits_its_catalog() {
-            state.is_unrecorded = state.cluster.as_ref().is_some_and(|it| self.record(it).is_err());
-        }
     }
 
     fn not_joined(&self) -> Vec<String> {
@@ -109,18 +82,6 @@ impl Coordinators {
         let listed = state.listed.iter().filter(|(name, _)| !state.joined.contains(*name));
         listed.map(|(_, address)| address.clone()).collect()
     }
-}
-
-/// `None` if there is none, or if damage has left too little of it to tell the cluster by.
-fn read_cluster_id(file: &Path) -> Option<String> {
-    let is_of_an_id = |byte: &u8| byte.is_ascii_hexdigit() || *byte == b'-';
-    let bytes = std::fs::read(file).ok()?;
-    let id = bytes
-        .iter()
-        .take(control::ID_CHARACTERS)
-        .map(|byte| if is_of_an_id(byte) { char::from(*byte) } else { '?' });
-    (id.clone().filter(|it| *it != '?').count() >= control::TELLING_CHARACTERS)
-        .then(|| id.collect())
 }
 
 /// Works until all streams have ended while `draining`. Fails only if the worker's folder belongs
@@ -136,7 +97,6 @@ pub async fn serve(node: Arc<Node>, given: &[String], draining: CancellationToke
         }
         tokio::select! {
             _ = looks.tick(), if !draining.is_cancelled() => {
-                node.coordinators.record_late(|| node.stored.awaits_its_catalog());
                 wanted.extend(node.coordinators.not_joined().into_iter().map(|it| (it, false)));
             }
             ended = calls.join_next() => {
@@ -197,10 +157,12 @@ async fn call(
                     && !node.coordinators.state.lock().ever_joined =>
             {
                 tracing::error!(coordinator = address, %refusal, "cannot join");
-                return Err(refusal.with_hint(
-                    "Point it at its own cluster, or restore that cluster's catalog. To move it to \
-                     this cluster, empty its folder, and with that give up its stored files.",
-                ));
+                return Err(refusal.with_hint(format!(
+                    "Point it at its own cluster. If that cluster's catalog is lost, restore a backup \
+                     of it with: pivotwell restore --adopt {}. To move the worker to this cluster \
+                     instead, empty its folder, and with that give up its stored files.",
+                    node.stored.cluster().id().unwrap_or_default()
+                )));
             }
             Err(refusal) if last_refusal.as_ref() != Some(&refusal) => {
                 tracing::warn!(coordinator = address, %refusal, "cannot join yet");
@@ -221,7 +183,7 @@ async fn join(
     draining: &CancellationToken,
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let (allegiance, reports) =
-        (node.coordinators.state.lock().allegiance(), ReceiverStream::new(reports));
+        (node.coordinators.state.lock().allegiance(&node.stored), ReceiverStream::new(reports));
     let (own, draining) = (node.clone(), draining.clone());
     let is_needed_elsewhere =
         move || draining.is_cancelled() || own.coordinators.state.lock().joined.len() > 1;
@@ -236,5 +198,5 @@ async fn join(
     let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
     let (host, orders) =
         tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent)?;
-    node.coordinators.admit(&host, node.stored.awaits_its_catalog()).map(|()| (host, orders))
+    node.coordinators.admit(&host, &node.stored).map(|()| (host, orders))
 }

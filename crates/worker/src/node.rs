@@ -134,7 +134,7 @@ impl Node {
             metrics: Metrics::default(),
             shelves: Mutex::default(),
             programs: Mutex::default(),
-            coordinators: Coordinators::new(&config.dir),
+            coordinators: Coordinators::default(),
             attempts_running: AtomicUsize::new(0),
             terms: Terms::default(),
             store,

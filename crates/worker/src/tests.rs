@@ -47,9 +47,12 @@ impl Coordinator {
         };
         let (sender, mut links) = mpsc::unbounded_channel();
         tokio::spawn(
-            control::accept(listener, control::Host { name: "old".into(), cluster: "test".into() })
-                .map(move |link| sender.send(link).is_ok())
-                .count(),
+            control::accept(
+                listener,
+                control::Host { name: "old".into(), cluster: "test".into(), adopts: false },
+            )
+            .map(move |link| sender.send(link).is_ok())
+            .count(),
         );
         tokio::spawn(run(config, std::future::pending()));
         let coordinator = Self { link: links.recv().await.unwrap(), links, _dir: dir };
@@ -300,7 +303,7 @@ async fn a_later_owner_finds_the_outputs_and_an_earlier_one_cannot_touch_them() 
     let listener = socket::listen("127.0.0.1:0").await.unwrap();
     let listed = [("new".to_owned(), listener.local_addr().unwrap().to_string())];
     let (sender, mut links) = mpsc::unbounded_channel();
-    let host = control::Host { name: "new".into(), cluster: "test".into() };
+    let host = control::Host { name: "new".into(), cluster: "test".into(), adopts: false };
     tokio::spawn(control::accept(listener, host).map(move |it| sender.send(it).is_ok()).count());
     old.order(Order::Coordinators(listed.into()));
     let mut new =

@@ -187,6 +187,7 @@ def _lose_catalog(cluster: Cluster, backup: Backup, verb: str) -> Doors:
     for node in cluster.coordinators:
         shutil.rmtree(node.dir)
     restore = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup.file]
+    restore += disks.adopting(cluster, replays=verb == "RECOVER")
     subprocess.run(restore, check=True, capture_output=True)
     cluster.start()
     with history.connect(cluster) as connection:

@@ -185,10 +185,10 @@ mod tests {
     use super::*;
 
     /// They describe the cluster, its running queries or its past, and not its present contents.
-    const LEFT_OUT: &str = "adaptations backups catalog_replicas cluster coordinators disks epochs \
-        first_accounts former_workers gateway_sessions given_up_commits journals last_forced leases \
-        listing_uses listings passes pictures purges queries query_warnings secrets \
-        table_versions";
+    const LEFT_OUT: &str = "adaptations backups catalog_replicas cluster cluster_ids coordinators \
+        disks epochs first_accounts former_workers gateway_sessions given_up_commits journals \
+        last_forced leases listing_uses listings passes pictures purges queries query_warnings \
+        secrets table_versions";
 
     #[test]
     fn each_table_of_the_catalog_is_exported_or_left_out_on_purpose() {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId};
-use pivotwell_replication::{ReplicaSet, has_leapt};
+use pivotwell_replication::has_leapt;
 use pivotwell_snapshot::WrittenFile;
 
 use super::{ManifestStore, Manifests, REVISION};
@@ -95,21 +95,6 @@ fn note_holders(db: &Transaction, seen: &[Arc<Holder>], revision: u64) -> Result
         mark_retiring(db, worker, true, revision)?;
     }
     note_disks_changed(db)
-}
-
-/// A replica's disk keeps its former name for as long as the set has that name, and no commit longer.
-/// A catalog that is recovered to that commit could not find the disk after another renaming.
-pub(crate) fn rename_with_set(
-    db: &Transaction,
-    set: &ReplicaSet,
-    present: &[Arc<Holder>],
-) -> Result<()> {
-    let listed = db.map("SELECT id, name FROM disks", &[], |row| Ok((row.get(0)?, row.get(1)?)))?;
-    let listed = BTreeMap::<i64, String>::from_iter(listed);
-    let renamed = present.iter().filter(|it| {
-        listed.get(&(it.disk.0 as i64)).is_some_and(|name| *name != it.name && !set.contains(name))
-    });
-    note_holders(db, &Vec::from_iter(renamed.cloned()), db.advance(REVISION, 1)?)
 }
 
 fn forget(db: &Transaction, disks: &[DiskId], revision: u64) -> Result<()> {

@@ -167,12 +167,12 @@ fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() 
         purge(&catalog, table.id);
         assert_eq!(parts(&catalog), [vec![1, 4], vec![1, 2, 4]]);
 
-        restore(&backup, location).unwrap();
+        restore(&backup, location, Some(&Default::default())).unwrap();
         let restored = Catalog::open(location).unwrap();
         assert_eq!((parts(&restored)[0].clone(), restored.tables()), (vec![1, 2], vec![table]));
         let latest = catalog.epochs().unwrap().last_commit().unwrap();
         assert!(!restored.epochs().unwrap().account_for(latest));
-        assert!(restore(&backup, location).is_err());
+        assert!(restore(&backup, location, Some(&Default::default())).is_err());
         back_up(location, &backup).unwrap();
     });
 }
@@ -186,7 +186,7 @@ fn ops5_a_restored_copy_knows_no_living_coordinator_of_the_original() {
         original.join(crate::Member::default()).unwrap();
         back_up(first.to_str().unwrap(), &backup).unwrap();
 
-        restore(&backup, location).unwrap();
+        restore(&backup, location, Some(&Default::default())).unwrap();
         let copy = Catalog::open(location).unwrap();
         let own = copy.join(crate::Member { name: "trial".into(), ..Default::default() }).unwrap();
         let alive = copy.roll().unwrap().coordinators.into_iter().filter(|it| !it.gone);

@@ -5,21 +5,20 @@
 
 use parking_lot::Mutex;
 use pivotwell_protocol::{EpochId, Result};
-use pivotwell_replication::{Epoch, Epochs, History, LEAP, Standing};
+use pivotwell_replication::{Epoch, Epochs, History, LEAP};
 
 use super::frames::{Frame, RecordBytes, read_frame};
 use super::{
-    COUNTERS, FORMER_WORKERS, GIVEN_UP, LAST_FORCED, RECOVERIES, WHOLE, begin_lineage,
-    of_strangers, parted, refusal, unreadable,
+    COUNTERS, FORMER_WORKERS, GIVEN_UP, LAST_FORCED, RECOVERIES, WHOLE, begin_lineage, parted,
+    refusal, unreadable,
 };
 use crate::backup::replace_rows;
 use crate::giving_up::{note_forced, read_history};
 use crate::history::forget_running_queries;
-use crate::home::{TENTATIVE, set_counter};
 use crate::manifests::{REVISION, add_epochs, close_open_backups, note_disks_changed};
 use crate::migrations::{self, LAYOUT};
 use crate::replica_keys::{Keys, publish_key};
-use crate::{Catalog, Durability, Row, Transaction, replica_set, values};
+use crate::{Catalog, Durability, Row, Transaction, identity, replica_set, values};
 
 /// What the records of one replica come to.
 pub struct ReplicaContents {
@@ -43,29 +42,18 @@ impl Catalog {
 
     /// Becomes what the replica describes, in one transaction, unless it accounts for all of that
     /// already. Says whether it has changed.
-    pub fn recover(&self, replica: &ReplicaContents, standing: Standing) -> Result<bool> {
+    pub fn recover(&self, replica: &ReplicaContents) -> Result<bool> {
+        let has_moved = self.has_moved()?;
         let (history, replicated) = (&replica.history, replica.replicated.lock());
         let has_changed = self.database().write(Durability::Now, |db| {
             let own = read_history(db)?;
             if own.covers(history) {
                 return Ok(false);
             }
-            if !history.may_replace(&own, standing) {
-                return Err(if standing.has_moved && standing.is_upheld {
-                    of_strangers(&own)
-                } else {
-                    parted()
-                });
+            if !history.may_replace(&own, has_moved) {
+                return Err(parted());
             }
             replicated.save(db, &own.epochs, &history.epochs)?;
-            let set = history.set_after_recovery(&own, standing);
-            if set != history.set && !set.members.is_empty() {
-                replica_set::save(db, &set, &[])?;
-            }
-            // A later step is judged by the set that this one brings, so only a proof clears the mark.
-            if standing.is_tentative {
-                set_counter(db, TENTATIVE, 1)?;
-            }
             close_open_backups(db)?;
             self.repeat_reset(db)?;
             Ok(true)
@@ -159,9 +147,11 @@ impl Replicated {
         self.save_manifests(db)?;
         db.execute("DELETE FROM table_counts", &[])?;
         for (table, condition, _) in WHOLE {
-            // The replica of an earlier version does not list them.
-            if *table != FORMER_WORKERS || self.has(table) {
-                replace_rows(&self.scratch, db, table, condition)?;
+            match *table {
+                identity::TABLE => identity::inherit(db, &self.scratch)?,
+                // The replica of an earlier version does not list them.
+                FORMER_WORKERS if !self.has(table) => {}
+                _ => replace_rows(&self.scratch, db, table, condition)?,
             }
         }
         // Every row is news to whoever has read the old catalog, and no id is given out again.
@@ -175,7 +165,7 @@ impl Replicated {
         let sql = "UPDATE disks SET changed = $1 WHERE changed = 0 OR $1 - changed <= $2";
         db.execute(sql, &values![db.counter(REVISION)?, LEAP / 2])?;
         note_disks_changed(db)?;
-        replica_set::note_recovery(db)?;
+        replica_set::note_change(db)?;
         if !self.has(LAST_FORCED) {
             note_forced(db)?;
         }

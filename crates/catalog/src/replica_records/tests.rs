@@ -1,5 +1,4 @@
 use pivotwell_protocol::{CommitId, DiskId, EpochId, Holder};
-use pivotwell_replication::Standing;
 
 use super::*;
 use crate::manifests::tests::{commit, parts, with_table};
@@ -44,16 +43,8 @@ fn every_table_is_replicated_unless_it_is_meant_not_to_be() {
     assert_eq!(known, migrations::tables().into_iter().sorted().collect_vec());
 }
 
-/// As a restored backup that nothing speaks against.
 pub fn recover(catalog: &Catalog, replica: &RecordBytes) -> Result<bool> {
-    let standing = Standing {
-        has_moved: true,
-        is_deserted: true,
-        has_a_deserter: true,
-        is_upheld: false,
-        is_tentative: false,
-    };
-    catalog.recover(&catalog.open_replica(replica)?, standing)
+    catalog.recover(&catalog.open_replica(replica)?)
 }
 
 fn joined(records: &[&ReplicaRecord], most_bytes: u64) -> RecordBytes {
@@ -74,7 +65,7 @@ fn a_record_of_many_frames_is_recovered_whole_or_not_at_all() {
         let snapshot = catalog.replica_record(None).unwrap();
         commit(&catalog, Change::Append(table), &Vec::from_iter(3..30_000)).unwrap();
         let later = catalog.replica_record(Some(snapshot.span.mark)).unwrap();
-        restore(&backup, old.to_str().unwrap()).unwrap();
+        restore(&backup, old.to_str().unwrap(), Some(&Default::default())).unwrap();
         let old = Catalog::open(old).unwrap();
 
         let (mut keys, mut first_frame) = (old.database().read(Keys::read).unwrap(), 0);
@@ -105,7 +96,9 @@ fn a_replica_of_a_later_layout_is_refused() {
 /// The catalog that a backup of `location` gives, as it is now.
 fn restored(location: &str, folder: &std::path::Path) -> Catalog {
     let (backup, old) = (folder.join("backup"), folder.join("old.db"));
-    back_up(location, &backup).and_then(|_| restore(&backup, old.to_str().unwrap())).unwrap();
+    back_up(location, &backup)
+        .and_then(|_| restore(&backup, old.to_str().unwrap(), Some(&Default::default())))
+        .unwrap();
     Catalog::open(old).unwrap()
 }
 

@@ -10,10 +10,10 @@ use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{RecordedSet, ReplicaRecord, unproven};
 use pivotwell_protocol::{
-    CommitId, Error, FileReply, FileRequest, Holder, RecordEnd, RecordPiece, ReplicaStatus, Result,
-    SqlState,
+    CommitId, DiskId, Error, FileReply, FileRequest, Holder, RecordEnd, RecordPiece, ReplicaStatus,
+    Result, SqlState,
 };
-use pivotwell_replication::{ReplicaSet, has_leapt};
+use pivotwell_replication::{Replica, ReplicaSet, has_leapt};
 
 use super::disk_registry::{DiskRegistry, Member};
 use super::rounds::says_nothing_of_the_disk;
@@ -28,11 +28,21 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const FOR_ONE_TRY: Duration = Duration::from_secs(2);
 
 impl DiskRegistry {
-    /// The disk that the worker has now, or else one that has moved to another name, or else its last.
-    pub fn disk_of(&self, worker: &str) -> Option<&Member> {
-        let has_moved = |it: &Member| it.former_name.as_deref() == Some(worker);
-        let disks = self.members.values().filter(|it| it.holder.name == worker || has_moved(it));
-        disks.max_by_key(|it| (it.live, !has_moved(it), it.recency()))
+    /// The replica's own disk, unless that is away and its worker has since had a new one.
+    pub fn holder_of(&self, replica: &Replica, set: &ReplicaSet) -> Option<&Member> {
+        let own = self.members.get(&replica.disk);
+        own.filter(|it| it.live || it.silent).or_else(|| {
+            let named = self.members.values().filter(|it| it.holder.name == replica.worker);
+            named
+                .filter(|it| !set.contains(it.holder.disk) && !it.replica.was_renamed)
+                .chain(own)
+                .max_by_key(|it| it.recency())
+        })
+    }
+
+    /// The disk that serves in the place of the replica's own, which is then taken to be gone.
+    pub fn successor_of(&self, replica: &Replica, set: &ReplicaSet) -> Option<&Member> {
+        self.holder_of(replica, set).filter(|it| it.holder.disk != replica.disk && it.serves())
     }
 
     /// Whether enough replicas serve for a commit to be confirmed. Once the first workers have
@@ -40,7 +50,7 @@ impl DiskRegistry {
     pub fn serves_a_quorum(&self, set: &ReplicaSet) -> bool {
         match set.members.is_empty() {
             true => !self.members.values().any(|it| it.serves() || it.is_coming()),
-            false => set.is_quorum(|worker| self.disk_of(worker).is_some_and(Member::serves)),
+            false => set.is_quorum(|disk| self.serves(disk)),
         }
     }
 }
@@ -136,17 +146,15 @@ impl Storage {
                  coordinators at the one that has the latest commits.",
             );
         }
-        let all = set.workers().sorted().dedup().collect_vec();
         let disk_registry = self.0.disk_registry.borrow();
-        let away = all
-            .iter()
-            .filter(|worker| !disk_registry.disk_of(worker).is_some_and(Member::can_replicate));
+        let is_away = |disk| !disk_registry.members.get(&disk).is_some_and(Member::can_replicate);
+        let away = set.replicas().filter(|it| is_away(it.disk)).map(|it| &it.worker);
         error
             .with_detail(format!(
                 "{outcome} A change needs most of {}, in two zones if they have two. Away or \
                  failing: {}.",
-                all.join(", "),
-                away.format(", ")
+                set.names().join(", "),
+                away.sorted().dedup().format(", ")
             ))
             .with_hint(
                 "Start those workers. If they are gone for good, run ALTER SYSTEM ACCEPT CATALOG.",
@@ -155,13 +163,13 @@ impl Storage {
 
     pub(super) fn is_on_a_quorum(&self, commit: CommitId, set: &ReplicaSet) -> bool {
         let disk_registry = self.0.disk_registry.borrow();
-        set.is_quorum(|worker| disk_registry.disk_of(worker).is_some_and(|it| it.has(commit)))
+        set.is_quorum(|disk| disk_registry.members.get(&disk).is_some_and(|it| it.has(commit)))
     }
 
     /// Sends the commit to the replicas that serve. Returns true as soon as a quorum has it, and
     /// false once none is left to wait for.
     pub(super) async fn replicate(&self, commit: CommitId, set: &ReplicaSet) -> bool {
-        let mut sending = self.send_to(set.workers(), commit);
+        let mut sending = self.send_to(set.disks(), commit);
         while !self.is_on_a_quorum(commit, set) {
             if sending.next().await.is_none() {
                 return false;
@@ -171,13 +179,13 @@ impl Storage {
     }
 
     /// The sendings go on to their ends, whether or not anyone waits.
-    pub(super) fn send_to<'a>(
+    pub(super) fn send_to(
         &self,
-        workers: impl Iterator<Item = &'a str>,
+        disks: impl Iterator<Item = DiskId>,
         commit: CommitId,
     ) -> FuturesUnordered<futures::future::BoxFuture<'static, ()>> {
         let disk_registry = self.0.disk_registry.borrow();
-        let members = workers.unique().filter_map(|worker| disk_registry.disk_of(worker));
+        let members = disks.unique().filter_map(|disk| disk_registry.members.get(&disk));
         let lacking = members.filter(|it| it.serves() && it.ahead.is_none() && !it.has(commit));
         lacking
             .map(|it| tokio::spawn(self.clone().bring_up_to(it.clone(), commit)).map(drop).boxed())
@@ -226,7 +234,7 @@ impl Storage {
     /// Most replicas need the same record. A snapshot is large, so it is neither waited for nor kept.
     ///
     /// Only a proven catalog makes one, since the disk that takes it vouches for that catalog. For the
-    /// same reason a disk that has been emptied, put back or renamed gets one that is made after it has joined.
+    /// same reason a disk that has been emptied or put back gets one that is made after it has joined.
     fn record_for(
         &self,
         disk: &ReplicaStatus,
@@ -260,8 +268,8 @@ impl Storage {
 
     /// Replaces the records of the replicas that have many by one snapshot.
     pub(super) async fn shorten_replicas(&self, set: &ReplicaSet) -> Result<()> {
-        let disk_of = |worker| self.0.disk_registry.borrow().disk_of(worker).cloned();
-        let members = set.workers().unique().filter_map(disk_of);
+        let member = |disk| self.0.disk_registry.borrow().members.get(&disk).cloned();
+        let members = set.disks().unique().filter_map(member);
         let long = members.filter(|it| it.serves() && it.replica.is_long).collect_vec();
         if long.is_empty() || !self.is_keeper() {
             return Ok(());
@@ -278,10 +286,12 @@ impl Storage {
         before: &ReplicaStatus,
         record: &Arc<ReplicaRecord>,
     ) -> Result<()> {
+        let set = self.replica_set().await?;
         let end = RecordEnd {
             span: record.span,
             known: record.epochs.replaceable_on(before, record.span.since),
-            replica_set: self.replica_set().await?.workers().unique().map_into().collect(),
+            replica_set: set.names(),
+            cluster: set.cluster.clone(),
         };
         let sent = self.send_pieces(holder, record, &end).await;
         if sent.as_ref().is_err_and(|error| !says_nothing_of_the_disk(error)) {
@@ -332,4 +342,8 @@ impl Storage {
             false
         });
     }
+}
+
+pub(super) fn to_remember(commit: CommitId, set: &RecordedSet) -> FileRequest {
+    FileRequest::Remember { commit, replica_set: set.names(), cluster: set.cluster.clone() }
 }

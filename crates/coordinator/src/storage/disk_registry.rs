@@ -64,8 +64,6 @@ pub(super) struct Member {
     pub replica: ReplicaStatus,
     /// The head of its replica when that was last read, and its history unless it was unreadable.
     pub history: Option<(CommitId, Option<Arc<History>>)>,
-    /// The catalog replica that it is, if its worker has another name now and no worker has that one.
-    pub former_name: Option<String>,
     /// Held while its replica is brought up to a commit.
     pub sending: Arc<tokio::sync::Mutex<()>>,
     /// Held while it is asked for a proof, so that questions to a slow disk do not pile up.
@@ -128,6 +126,10 @@ impl DiskRegistry {
         self.members.get(&disk).is_some_and(Member::serves)
     }
 
+    pub fn has_seen(&self, worker: &str) -> bool {
+        self.members.values().any(|it| it.holder.name == worker)
+    }
+
     pub fn has_heard(&self, disk: DiskId) -> bool {
         self.members.get(&disk).is_some_and(Member::is_heard)
     }
@@ -187,7 +189,6 @@ impl DiskRegistry {
                 ahead: earlier.and_then(|it| it.ahead),
                 replica: ReplicaStatus::default(),
                 history: None,
-                former_name: None,
                 sending: Arc::default(),
                 asking: Arc::default(),
                 saw_acceptance: false,
@@ -235,10 +236,6 @@ impl Member {
     /// Whether its replica of the catalog has the commit.
     pub fn has(&self, commit: CommitId) -> bool {
         self.ahead.is_none() && self.replica.has(commit)
-    }
-
-    pub fn is_in(&self, set: &ReplicaSet) -> bool {
-        set.contains(&self.holder.name) || self.former_name.is_some()
     }
 
     pub fn can_replicate(&self) -> bool {
@@ -350,10 +347,11 @@ impl Storage {
             .disks
             .iter()
             .filter(|(disk, it)| !it.is_given_up && !disk_registry.members.contains_key(disk));
+        let replicas = disk_registry.replica_set.replicas();
+        let replicas = replicas.filter(|it| !disk_registry.members.contains_key(&it.disk));
         let counted_on =
-            unseen.map(|(_, it)| &*it.holder.name).chain(disk_registry.replica_set.workers());
-        let absent =
-            counted_on.filter(|it| disk_registry.disk_of(it).is_none() && !self.is_removed(it));
+            unseen.map(|(_, it)| &*it.holder.name).chain(replicas.map(|it| &*it.worker));
+        let absent = counted_on.filter(|it| !disk_registry.has_seen(it) && !self.is_removed(it));
         lost.extend(absent.map(str::to_owned));
         lost.retain(|it| !known.has_retired(it));
         lost

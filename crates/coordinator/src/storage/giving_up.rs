@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
-use itertools::Itertools;
-use pivotwell_catalog::{Doubt, Period, RecordedSet, unproven};
+use pivotwell_catalog::{Period, RecordedSet, unproven};
 use pivotwell_protocol::{CommitId, DiskId, Error, FileRequest, Result, SqlState};
-use pivotwell_replication::{History, Replica, ReplicaSet, Verdict};
+use pivotwell_replication::{History, Replica, ReplicaSet};
 
 use super::Storage;
+use super::catalog_replicas::to_remember;
 use super::disk_registry::Member;
 use super::proof::Answers;
 use super::recovery::FOR_LATE_WORKERS;
@@ -55,12 +55,7 @@ impl Storage {
         match sacrifice {
             Sacrifice::Nothing => return Ok(true),
             Sacrifice::Replicas(set, forced) => {
-                if !self
-                    .blocking(move |it| {
-                        it.0.catalog.force_replica_set(&set, &forced, &it.heard_disks())
-                    })
-                    .await?
-                {
+                if !self.blocking(move |it| it.0.catalog.force_replica_set(&set, &forced)).await? {
                     return Ok(false);
                 }
             }
@@ -73,17 +68,13 @@ impl Storage {
     }
 
     /// Whoever accepts the catalog after a recovery expects to keep what the live workers have. So this
-    /// fails once if the recovery may have taken a trial's history, or left commits that were confirmed.
+    /// fails once if the recovery has left any of that.
     async fn check_refused_recovery(&self) -> Result<()> {
-        let Some(doubt) = self.blocking(|it| it.0.catalog.doubt()).await? else { return Ok(()) };
-        let finding = self.next_finding().await?;
-        self.blocking(|it| it.0.catalog.note_doubt(None)).await?;
-        if finding.verdict == Verdict::Disowned {
-            return finding.into_result(None);
+        if !self.blocking(|it| it.0.catalog.has_refused_recovery()).await? {
+            return Ok(());
         }
-        let may_be_confirmed = finding.verdict == Verdict::Stale
-            && (!finding.may_outvote || doubt == Doubt::OfAReplica);
-        let Some(worker) = self.worker_ahead().filter(|_| may_be_confirmed) else { return Ok(()) };
+        self.blocking(|it| it.0.catalog.note_refused_recovery(false)).await?;
+        let Some(worker) = self.worker_ahead() else { return Ok(()) };
         Err(Error::new(
             SqlState::NOT_IN_PREREQUISITE_STATE,
             format!(
@@ -159,7 +150,7 @@ impl Storage {
             let is_outvoted = |theirs: &Arc<History>| {
                 let disk_registry = self.0.disk_registry.borrow();
                 theirs.epochs.have(ahead)
-                    && own.outvotes(theirs, |worker| disk_registry.last_commit_of(worker))
+                    && own.outvotes(theirs, |disk| disk_registry.last_commit_of(disk))
             };
             let Some(theirs) = self.history_of(member).await.filter(is_outvoted) else {
                 return Ok(false);
@@ -191,8 +182,7 @@ impl Storage {
         let last = self.0.catalog.last_commit();
         self.confirm_changes().await?;
         let Some(commit) = last else { return Ok(()) };
-        let replica_set = self.replica_set().await?.workers().unique().map_into().collect();
-        let request = FileRequest::Remember { commit, replica_set };
+        let request = to_remember(commit, &*self.replica_set().await?);
         let told = members.filter(|it| it.serves() && it.ahead.is_none());
         let telling = told.map(async |it| self.0.workers.ask(&it.holder, request.clone()).await);
         // One that fails or is slow is as good as absent, and is told in a later round.
@@ -223,8 +213,6 @@ impl Storage {
             let disk_registry = self.0.disk_registry.borrow();
             !disk_registry.serves_a_quorum(&set) && disk_registry.serves_a_quorum(rest)
         });
-        rest.map_or(Ok(false), |rest| {
-            self.0.catalog.force_replica_set(&set, &rest, &self.heard_disks())
-        })
+        rest.map_or(Ok(false), |rest| self.0.catalog.force_replica_set(&set, &rest))
     }
 }

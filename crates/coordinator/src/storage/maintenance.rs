@@ -250,7 +250,7 @@ impl Storage {
     /// The catalog forgets a disk that is gone and holds no file, though its worker may still be a replica.
     fn check_is_worker(&self, name: &str) -> Result<()> {
         let is_known = self.0.catalog.manifests()?.disks.values().any(|it| it.holder.name == name)
-            || self.0.catalog.replica_set()?.contains(name)
+            || self.0.catalog.replica_set()?.replicas().any(|it| it.worker == name)
             || self.0.catalog.is_former_worker(name)?
             || self.0.disk_registry.borrow().members.values().any(|it| it.holder.name == name);
         is_known.then_some(()).ok_or_else(|| {

@@ -17,7 +17,8 @@ use pivotwell_protocol::{
 };
 use pivotwell_replication::{Epochs, Evidence, ReplicaSet, Report, Verdict, judge};
 
-use super::disk_registry::DiskRegistry;
+use super::disk_registry::{DiskRegistry, Member};
+use super::recovery::Replay;
 use super::{FOR_A_QUORUM, Storage};
 use crate::clock;
 
@@ -36,6 +37,8 @@ pub(super) struct Finding {
     pub missing: BTreeSet<String>,
     /// It is stale, and would be current if the disks that are ahead were empty.
     pub may_outvote: bool,
+    /// The cluster of a worker that has been refused.
+    pub stranger: Option<String>,
 }
 
 /// What a statement has begun under.
@@ -52,6 +55,13 @@ impl Finding {
             names if names.is_empty() => names,
             names => format!(" These catalog replicas have not joined: {names}."),
         };
+        let refused = self.stranger.map(|id| {
+            format!(
+                " A worker of the cluster {id} has been refused. If this catalog is an earlier one of \
+                 that cluster, restore it with --adopt {id}."
+            )
+        });
+        let missing = missing + &refused.unwrap_or_default();
         Err(match self.verdict {
             Verdict::Current => return Ok(()),
             Verdict::Stale => {
@@ -65,14 +75,6 @@ impl Finding {
                         "Start the coordinator with the latest catalog. If that is lost for good, \
                          run ALTER SYSTEM RECOVER CATALOG, which fetches the later commits from \
                          the workers. ALTER SYSTEM ACCEPT CATALOG gives them up.",
-                    )
-            }
-            Verdict::Disowned => {
-                refusal("the catalog was recovered from a history that may be a backup's trial")
-                    .with_detail("Workers of this cluster have joined that took no part in it.")
-                    .with_hint(
-                        "If it is a trial's, stop its workers, restore the backup again, and run \
-                         ALTER SYSTEM RECOVER CATALOG. If not, run ALTER SYSTEM ACCEPT CATALOG.",
                     )
             }
             Verdict::Waiting | Verdict::Unprovable => {
@@ -188,15 +190,16 @@ impl Storage {
     }
 
     pub(super) async fn keep_proving(self) {
+        let mut replay = Replay::default();
         loop {
             let attempt = self.0.attempts.fetch_add(1, SeqCst) + 1;
-            let finding = self.attempt().await;
+            let finding = self.attempt(&mut replay).await;
             self.0.findings.send_modify(|last| *last = (attempt, finding));
             let _ = tokio::time::timeout(BETWEEN_ATTEMPTS, self.0.proof_wanted.notified()).await;
         }
     }
 
-    async fn attempt(&self) -> Result<Finding> {
+    async fn attempt(&self, replay: &mut Replay) -> Result<Finding> {
         if self.is_proven() {
             let finding = self.renew().await?;
             if self.is_proven() {
@@ -204,7 +207,10 @@ impl Storage {
             }
         }
         loop {
-            let (period, finding) = self.try_to_prove().await?;
+            let (period, mut finding) = self.try_to_prove().await?;
+            if finding.verdict == Verdict::Stale && self.replay(replay, &mut finding).await? {
+                continue;
+            }
             let is_overtaken = self.0.catalog.period() != period;
             if !(finding.may_outvote && (is_overtaken || self.outvote(period).await?)) {
                 return Ok(finding);
@@ -238,8 +244,8 @@ impl Storage {
         request: FileRequest,
     ) -> FuturesUnordered<impl Future<Output = Option<(DiskId, ReplicaStatus)>> + use<>> {
         let disk_registry = self.0.disk_registry.borrow();
-        let asked = (disk_registry.members.values())
-            .filter(|it| it.live && it.is_heard() && (it.is_in(set) || it.replica.was_renamed));
+        let holders = set.replicas().filter_map(|it| disk_registry.holder_of(it, set));
+        let asked = holders.filter(|it| it.live && it.is_heard()).unique_by(|it| it.holder.disk);
         FuturesUnordered::from_iter(asked.map(|member| {
             let (holder, asking) = (member.holder.clone(), member.asking.clone());
             let (workers, request) = (self.0.workers.clone(), request.clone());
@@ -267,46 +273,40 @@ impl Storage {
     fn weigh(&self, period: Period, answers: &Answers) -> Result<Finding> {
         let (catalog, local) = (&self.0.catalog, &self.0.local_record);
         let (members, recorded) = (self.0.disk_registry.borrow().members.clone(), local.commit());
+        let before = DiskRegistry { members, ..DiskRegistry::default() };
         let epochs = self.fresh_epochs()?;
         self.compare(answers, &epochs);
         let (set, manifests) = (catalog.replica_set()?, catalog.manifests()?);
-        let listed = manifests.disks.values().filter(|it| !it.retiring && !it.is_given_up);
-        let names = listed.map(|it| &*it.holder.name).chain(set.workers());
-        let absent = |name: &str| {
-            let its_disks = members.values().filter(|it| it.holder.name == name);
-            match its_disks.max_by_key(|it| it.recency()) {
-                None if self.is_removed(name) => Report::Removed,
-                Some(last) if last.has_spoken => Report::Silent,
-                _ => Report::Unheard,
-            }
+        let unseen = |name| if self.is_removed(name) { Report::Removed } else { Report::Unheard };
+        let said = |member: &Member, status: Option<&ReplicaStatus>| match status {
+            Some(status) => Report::of(status, &epochs),
+            None if member.has_spoken => Report::Silent,
+            None => Report::Unheard,
         };
-        let mut reports = BTreeMap::from_iter(names.map(|it| (it.to_owned(), absent(it))));
-        for (disk, member) in members.iter().filter(|(_, it)| it.live || it.silent) {
-            // Only a replica's answer counts toward the proof, so only that needs to be fresh.
-            let earlier =
-                Some(&member.replica).filter(|_| member.is_heard() && !member.is_in(&set));
-            let status = answers.get(disk).or(earlier);
-            let report =
-                status.map_or_else(|| absent(&member.holder.name), |it| Report::of(it, &epochs));
-            reports.insert(member.holder.name.clone(), report);
+        let listed = manifests.disks.iter().filter(|(_, it)| !it.retiring && !it.is_given_up);
+        let live = before.members.values().filter(|it| it.live);
+        let joined = BTreeSet::from_iter(live.map(|it| &it.holder.name));
+        let away = listed.filter(|(_, it)| !joined.contains(&it.holder.name));
+        let mut reports = BTreeMap::from_iter(away.map(|(disk, it)| {
+            let member = before.members.get(disk);
+            (*disk, member.map_or_else(|| unseen(&it.holder.name), |it| said(it, None)))
+        }));
+        for (disk, member) in before.members.iter().filter(|(_, it)| it.live || it.silent) {
+            let earlier = member.is_heard().then_some(&member.replica);
+            reports.insert(*disk, said(member, answers.get(disk).or(earlier)));
         }
-        for (disk, status) in answers {
-            let listed = manifests.disks.get(disk).map(|it| it.holder.name.clone());
-            let Some(member) = members.get(disk) else { continue };
-            let listed = listed.filter(|it| status.was_renamed && *it != member.holder.name);
-            if let Some(former) = member.former_name.clone().or(listed)
-                && reports
-                    .get(&former)
-                    .is_none_or(|it| [absent(&former), Report::Empty].contains(it))
-            {
-                reports.insert(former, Report::for_former_name(status, &epochs));
-            }
+        // Only a replica's answer counts toward the proof, so only that needs to be fresh.
+        for replica in set.replicas() {
+            let report = before.holder_of(replica, &set).map(|it| {
+                said(it, answers.get(&it.holder.disk)).in_place_of(replica, it.holder.disk)
+            });
+            reports.insert(replica.disk, report.unwrap_or_else(|| unseen(&replica.worker)));
         }
         let disk_registry = self.0.disk_registry.borrow();
         let ahead = disk_registry.members.values().filter(|it| it.ahead.is_some());
         let ahead = ahead.cloned().collect_vec();
         drop(disk_registry);
-        reports.extend(ahead.iter().map(|it| (it.holder.name.clone(), Report::Ahead)));
+        reports.extend(ahead.iter().map(|it| (it.holder.disk, Report::Ahead)));
         let evidence = Evidence {
             set: &set,
             reports: &reports,
@@ -314,11 +314,7 @@ impl Storage {
             origin: catalog.origin()?,
             has_commits: epochs.last_commit().is_some(),
         };
-        let held = |worker: &str| self.0.disk_registry.borrow().last_commit_of(worker);
-        let verdict = match catalog.is_tentative()? {
-            true => catalog.commit_history()?.judge_tentative(&evidence, held),
-            false => judge(&evidence),
-        };
+        let verdict = judge(&evidence);
         if verdict == Verdict::Current && evidence.rests_on_doubtful_disks() {
             catalog.note_doubtful_proof()?;
         } else if verdict == Verdict::Stale {
@@ -326,13 +322,15 @@ impl Storage {
         }
         let is_overtaken =
             verdict == Verdict::Current && !self.believe(period, epochs.last_commit())?;
-        let named = ahead.iter().flat_map(|it| &it.replica.replica_set).map(String::as_str);
-        let has_joined = |name: &str| members.values().any(|it| it.live && it.holder.name == name);
-        let missing = set.workers().chain(named).filter(|name| !has_joined(name));
+        let named = ahead.iter().flat_map(|it| &it.replica.replica_set);
+        let absent =
+            set.replicas().filter(|it| !before.holder_of(it, &set).is_some_and(|it| it.live));
+        let missing = absent.map(|it| &it.worker).chain(named.filter(|it| !joined.contains(it)));
         Ok(Finding {
             verdict: if is_overtaken { Verdict::Waiting } else { verdict },
-            missing: missing.map(str::to_owned).collect(),
+            missing: missing.cloned().collect(),
             may_outvote: verdict == Verdict::Stale && evidence.holds_without_those_ahead(),
+            stranger: self.0.driver.host.last_stranger(),
         })
     }
 
@@ -342,6 +340,7 @@ impl Storage {
         // If another coordinator has accepted or recovered the catalog, that has closed this one's epoch.
         self.report()?;
         catalog.settle(period)?;
+        self.0.driver.host.set_cluster(&catalog.replica_set()?.cluster);
         let running = catalog.roll()?.queries.into_iter().map(|it| it.term.query);
         *self.0.earlier_queries.lock() = Some((period, running.collect()));
         if !catalog.note_proof(period) {

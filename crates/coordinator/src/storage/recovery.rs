@@ -2,15 +2,16 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use pivotwell_catalog::{Doubt, Manifests, RecordBytes, ReplicaContents};
-use pivotwell_protocol::{CommitId, Error, FileRequest, Holder, Result, SqlState};
-use pivotwell_replication::{History, Origin, Verdict, Witness};
+use pivotwell_catalog::{RecordBytes, ReplicaContents, Restored};
+use pivotwell_protocol::{CommitId, DiskId, Error, FileRequest, Holder, Result, SqlState};
+use pivotwell_replication::{History, Refusal, Verdict};
 
 use super::disk_registry::{DiskRegistry, Member};
+use super::proof::Finding;
 use super::{FOR_A_QUORUM, Storage};
 
 const FOR_A_ROUND: Duration = Duration::from_secs(20);
@@ -18,43 +19,48 @@ const FOR_A_ROUND: Duration = Duration::from_secs(20);
 pub(super) const FOR_LATE_WORKERS: Duration = Duration::from_secs(5);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
-impl DiskRegistry {
-    /// As far as the worker's disk can vouch for it.
-    pub fn last_commit_of(&self, worker: &str) -> Option<CommitId> {
-        self.disk_of(worker).filter(|it| !it.replica.is_suspect())?.replica.last_commit
-    }
+/// How far a catalog that adopts its folders has got with fetching their commits by itself.
+#[derive(Default)]
+pub(super) struct Replay {
+    /// The replicas of which the last try could take nothing.
+    refused: Vec<(CommitId, Arc<Holder>)>,
+    /// Until then it waits for workers that are missing, and does not read the same replicas again.
+    due: Option<Instant>,
+}
 
-    /// The disk that the catalog lists for the worker, under whatever name, or else the one with its name.
-    fn witness(
-        &self,
-        worker: &str,
-        known: &Manifests,
-        catalog: &History,
-        other: &History,
-    ) -> Witness {
-        // After a step, a disk is no longer ahead, and has yet to be reconciled.
-        let has_spoken = |it: &&Member| it.is_heard() || it.replica.last_commit.is_some();
-        let listed_as = |it: &Member| known.disks.get(&it.holder.disk).map(|it| &*it.holder.name);
-        let witness_of = |member: &Member| match listed_as(member) {
-            // It speaks for that other replica, and must not count twice.
-            Some(name) if name != worker && member.live && catalog.set.contains(name) => {
-                Witness::Empty
-            }
-            name => Witness::of(&member.replica, name == Some(worker), catalog),
-        };
-        let named = self.disk_of(worker).filter(has_spoken).map_or(Witness::Unheard, witness_of);
-        let live = self.members.values().filter(|it| it.live).filter(has_spoken);
-        let listed = live.filter(|it| listed_as(it) == Some(worker));
-        match listed.max_by_key(|it| it.holder.name == worker) {
-            None => named,
-            Some(it) if it.holder.name == worker => witness_of(it),
-            Some(it) => witness_of(it)
-                .under_another_name(named, |last| other.is_followed(catalog, Some(last))),
-        }
+impl DiskRegistry {
+    /// As far as the disk can vouch for it.
+    pub fn last_commit_of(&self, disk: DiskId) -> Option<CommitId> {
+        self.members.get(&disk).filter(|it| !it.replica.is_suspect())?.replica.last_commit
     }
 }
 
 impl Storage {
+    /// Takes one step of a recovery, if the stale catalog was restored to do so, and says whether it has.
+    /// While a step is yet to come, the `finding` has statements wait.
+    pub(super) async fn replay(&self, replay: &mut Replay, finding: &mut Finding) -> Result<bool> {
+        if self.blocking(|it| it.0.catalog.restored()).await? != Some(Restored::ToAdoptAndReplay) {
+            return Ok(false);
+        }
+        let (heads, now) = (self.replica_heads(), Instant::now());
+        let is_any_coming = self.0.disk_registry.borrow().members.values().any(Member::is_coming);
+        let are_all_here = finding.missing.is_empty() && !is_any_coming;
+        let is_due = !heads.is_empty() && *replay.due.get_or_insert(now + FOR_LATE_WORKERS) <= now;
+        if is_due || are_all_here && heads != replay.refused {
+            match self.restore_from_replicas(&heads).await {
+                Ok(true) => return Ok(true),
+                Err(error) if heads != replay.refused => {
+                    tracing::error!(%error, detail = error.detail, "the replicas were not replayed");
+                }
+                _ => {}
+            }
+            *replay = Replay { refused: heads, due: Some(Instant::now() + FOR_LATE_WORKERS) };
+        } else if heads != replay.refused || heads.is_empty() && !are_all_here {
+            (finding.verdict, finding.may_outvote) = (Verdict::Waiting, false);
+        }
+        Ok(false)
+    }
+
     /// Each step may give the catalog a later set, of which
     /// the next proof is then asked. If the replicas do not go far enough, it takes what they have, and fails.
     pub async fn recover_catalog(&self) -> Result<()> {
@@ -70,7 +76,6 @@ impl Storage {
             let may_change = match finding.verdict {
                 Verdict::Current => break,
                 Verdict::Waiting => true,
-                Verdict::Disowned => return finding.into_result(None),
                 Verdict::Stale | Verdict::Unprovable => {
                     let is_any_coming =
                         self.0.disk_registry.borrow().members.values().any(Member::is_coming);
@@ -121,49 +126,28 @@ impl Storage {
             }
         }
         let all = found.iter().map(|it| &it.history).collect_vec();
-        let reading = self.blocking(|it| {
-            let catalog = &it.0.catalog;
-            Ok((catalog.origin()?, catalog.manifests()?, catalog.is_tentative()?))
-        });
-        let (origin, known, is_tentative) = reading.await?;
-        // Beside a backup or a standby, even one disk that it does not list may be all that went on.
-        let doubt = if origin == Origin::Same { Doubt::OfStrangers } else { Doubt::OfAReplica };
-        let doubt = all.iter().any(|it| it.covers(&own)).then_some(doubt);
-        let doubt = doubt.or(is_tentative.then_some(Doubt::OfStrangers));
-        // A worker that had raised it may be away now, so only a step lowers it.
-        self.blocking(move |it| it.0.catalog.note_doubt(doubt.max(it.0.catalog.doubt()?))).await?;
-        let held = |worker: &str| self.0.disk_registry.borrow().last_commit_of(worker);
+        if all.is_empty() {
+            return failure.map_or(Ok(false), Err);
+        }
+        let has_moved = self.blocking(|it| it.0.catalog.has_moved()).await?;
+        // A worker that has such a history may be away at the next try, so only a step clears this.
+        if all.iter().any(|it| it.covers(&own)) {
+            self.blocking(|it| it.0.catalog.note_refused_recovery(true)).await?;
+        }
         let holders = |at: usize| {
             let is_its = |head| all[at].is_followed(&own, Some(head));
             heads.iter().filter(|it| is_its(it.0)).map(|it| &it.1.name).sorted().join(", ")
         };
-        let at = match History::foremost(&all, held)[..] {
-            _ if all.is_empty() => return failure.map_or(Ok(false), Err),
-            [only] => only,
-            _ => return Err(replicas_have_parted((0..all.len()).map(holders))),
-        };
-        let (workers, mut replica) = (holders(at), found.swap_remove(at));
-        let step = replica.history.step_for(&own, heads.iter().map(|it| it.0));
-        let step = match heads.iter().find(|it| Some(it.0) == step) {
-            Some((_, holder)) => self.read_replica(holder).await.ok(),
-            None => None,
-        };
-        let witness = |worker: &str| {
-            self.0.disk_registry.borrow().witness(worker, &known, &own, &replica.history)
-        };
-        let mut standing = replica.history.standing_of(&own, origin, witness);
-        if let Some(step) = step
-            && let Some(there) = replica.history.standing_at(&step.history, &own, origin, witness)
-        {
-            (replica, standing) = (step, there);
-        }
-        let recovering = self.blocking(move |it| it.0.catalog.recover(&replica, standing));
+        let held = |disk| self.0.disk_registry.borrow().last_commit_of(disk);
+        let chosen = own.choose(&all, has_moved, held);
+        let at = chosen.map_err(|refusal| explain(&refusal, (0..all.len()).map(holders)))?;
+        let (workers, replica) = (holders(at), found.swap_remove(at));
+        let recovering = self.blocking(move |it| it.0.catalog.recover(&replica));
         let has_changed =
             recovering.await.map_err(|it| it.with_detail(format!("It is on {workers}.")))?;
         if has_changed {
             tracing::warn!(workers, "the catalog has been recovered");
-            let doubt = (is_tentative || standing.is_tentative).then_some(Doubt::OfStrangers);
-            self.blocking(move |it| it.0.catalog.note_doubt(doubt)).await?;
+            self.blocking(|it| it.0.catalog.note_refused_recovery(false)).await?;
         }
         Ok(has_changed)
     }
@@ -191,12 +175,20 @@ impl Storage {
 }
 
 /// `holders` names the workers of each history.
-fn replicas_have_parted(mut holders: impl Iterator<Item = String>) -> Error {
-    let message = "the histories of the replicas have parted, and all are kept";
+fn explain(refusal: &Refusal, mut holders: impl Iterator<Item = String>) -> Error {
+    let (message, hint) = match refusal {
+        Refusal::Several => (
+            "the histories of the replicas have parted, and all are kept",
+            "Stop the workers whose history you do not want. Then restart the coordinators, and \
+             try again.",
+        ),
+        Refusal::Disowned => (
+            "the cluster's disks have not gone on with the later history, and both are kept",
+            "If its workers are clones, stop them and restart the coordinators. If not, restore a \
+             backup with --adopt, and start only the workers that have that history.",
+        ),
+    };
     Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
         .with_detail(format!("One is on {}.", holders.join(". Another is on ")))
-        .with_hint(
-            "Stop the workers whose history you do not want, such as those of a backup's trial. Then \
-             restart the coordinators, and try again.",
-        )
+        .with_hint(hint)
 }

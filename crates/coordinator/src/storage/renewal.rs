@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures::StreamExt;
 use pivotwell_protocol::{FileRequest, Result};
-use pivotwell_replication::{ReplicaSet, Report, Verdict, renews};
+use pivotwell_replication::{Replica, ReplicaSet, Report, Verdict, renews};
 
 use super::Storage;
 use super::disk_registry::DiskRegistry;
@@ -45,7 +45,8 @@ impl Storage {
         };
         self.0.has_lapsed.store(silent.is_some(), SeqCst);
         let verdict = if silent.is_some() { Verdict::Waiting } else { Verdict::Current };
-        Ok(Finding { verdict, missing: silent.into_iter().flatten().collect(), may_outvote: false })
+        let missing = silent.into_iter().flatten().collect();
+        Ok(Finding { verdict, missing, may_outvote: false, stranger: None })
     }
 
     /// The replicas that have not answered, unless the others renew the proof.
@@ -66,8 +67,9 @@ impl Storage {
                     continue 'with_a_set;
                 }
                 let disk_registry = self.0.disk_registry.borrow();
-                let is_silent = |it: &&str| disk_registry.report(it, &answers) == Report::Silent;
-                let silent = set.workers().filter(is_silent).map(str::to_owned);
+                let report = |it| disk_registry.report(it, &set, &answers);
+                let silent = set.replicas().filter(|it| report(it) == Report::Silent);
+                let silent = silent.map(|it| it.worker.clone());
                 return Ok((!is_renewed).then(|| silent.collect()));
             }
         }
@@ -80,15 +82,15 @@ impl DiskRegistry {
     }
 
     fn is_renewed(&self, set: &ReplicaSet, answers: &Answers) -> bool {
-        renews(set, |worker| self.report(worker, answers))
+        let replica = |disk| set.replicas().find(|it| it.disk == disk);
+        renews(set, |disk| replica(disk).map_or(Report::Silent, |it| self.report(it, set, answers)))
     }
 
-    fn report(&self, worker: &str, answers: &Answers) -> Report {
-        let holder = self.disk_of(worker).map(|it| &it.holder);
-        match holder.and_then(|it| Some((it.name == worker, answers.get(&it.disk)?))) {
-            Some((true, status)) => Report::of(status, &self.epochs),
-            Some((false, status)) => Report::for_former_name(status, &self.epochs),
-            None => Report::Silent,
-        }
+    fn report(&self, replica: &Replica, set: &ReplicaSet, answers: &Answers) -> Report {
+        let disk = self.holder_of(replica, set).map(|it| it.holder.disk);
+        let answer = disk.and_then(|it| answers.get_key_value(&it));
+        answer.map_or(Report::Silent, |(&disk, status)| {
+            Report::of(status, &self.epochs).in_place_of(replica, disk)
+        })
     }
 }

@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::future::join_all;
 use itertools::Itertools;
-use pivotwell_protocol::{CommitId, FileRequest, Result};
+use pivotwell_catalog::RecordedSet;
+use pivotwell_protocol::{CommitId, Result};
 use pivotwell_replication::{Availability, Candidate, Replica, ReplicaSet};
 
 use super::Storage;
+use super::catalog_replicas::to_remember;
 use super::disk_registry::Member;
 use crate::clock;
 
@@ -38,6 +40,7 @@ impl Storage {
                 self.update_member(&member.holder, |it| it.is_reviewed |= is_same(it));
             }
             if let Ok(set) = self.replica_set().await {
+                self.0.driver.host.set_cluster(&set.cluster);
                 self.hold_replicas(&set);
                 self.0.disk_registry.send_if_modified(|it| {
                     it.replica_set = ReplicaSet::clone(&set);
@@ -54,14 +57,17 @@ impl Storage {
         let candidates = self.candidates(set, None);
         let held = {
             let disk_registry = self.0.disk_registry.borrow();
-            let is_coming = |it: &str| disk_registry.disk_of(it).is_some_and(Member::is_coming);
+            let is_coming = |disk| disk_registry.members.get(&disk).is_some_and(Member::is_coming);
             let is_awaited = set.awaits_handover(&candidates, is_coming);
             let may_leave = |it: &Member| {
                 let is_of_no_help = it.has_failed() || it.ahead.is_some();
                 it.draining && (is_of_no_help || it.is_reviewed && !is_awaited)
             };
-            let held = set.workers().filter(|it| !disk_registry.disk_of(it).is_some_and(may_leave));
-            held.map(str::to_owned).collect()
+            let held = set.replicas().filter_map(|it| match disk_registry.holder_of(it, set) {
+                Some(member) => (!may_leave(member)).then_some(&member.holder.name),
+                None => Some(&it.worker),
+            });
+            held.cloned().collect()
         };
         self.0.driver.keep_catalog_replicas(held);
     }
@@ -87,23 +93,24 @@ impl Storage {
             let wanted = may_change.then(|| set.wanted(&self.candidates(&set, last)));
             let wanted = wanted.unwrap_or_default();
             if let Some(last) = last {
-                let newcomers = wanted.iter().map(|it| &*it.worker).filter(|it| !set.contains(it));
+                let newcomers = wanted.iter().map(|it| it.disk).filter(|it| !set.contains(*it));
                 let filling = self.send_to(newcomers, last).count();
                 let both = futures::future::join(self.replicate(last, &set), filling);
                 clock::timeout(FOR_A_SLOW_REPLICA, both).await;
                 if may_change && wanted != set.members {
                     // The new quorum may need members that the old one has not waited for.
-                    let mut rest = self.send_to(set.workers(), last);
+                    let mut rest = self.send_to(set.disks(), last);
                     let has_next = || set.next(&self.candidates(&set, Some(last))).is_some();
                     let waiting = async { while !has_next() && rest.next().await.is_some() {} };
                     clock::timeout(FOR_A_SLOW_REPLICA, waiting).await;
                 }
             }
-            if let Some(rest) = self.without_removed(&set).filter(|_| may_change) {
-                self.blocking(move |it| {
-                    it.0.catalog.force_replica_set(&set, &rest, &it.heard_disks())
-                })
-                .await?;
+            let successors = self.with_successors(&set).filter(|_| may_change);
+            if successors.is_some() && !self.rules_out_a_second_primary().await {
+                return Ok(());
+            }
+            if let Some(rest) = successors.or(self.without_removed(&set).filter(|_| may_change)) {
+                self.blocking(move |it| it.0.catalog.force_replica_set(&set, &rest)).await?;
                 continue;
             }
             let Some(next) = set.next(&self.candidates(&set, last)).filter(|_| may_change) else {
@@ -120,9 +127,7 @@ impl Storage {
             }
             let workers = next.members.iter().map(|it| &it.worker).join(", ");
             let is_final = next.previous.is_empty();
-            if self
-                .blocking(move |it| it.0.catalog.change_replica_set(&set, &next, &it.heard_disks()))
-                .await?
+            if self.blocking(move |it| it.0.catalog.change_replica_set(&set, &next)).await?
                 && is_final
             {
                 tracing::info!(workers, "the catalog has new replicas");
@@ -134,18 +139,18 @@ impl Storage {
 
     /// Before the first commit there is no record to fill them with. Unless they note that, they would
     /// look emptied after a restart, and could not prove the catalog. Says whether all new members have.
-    async fn mark_first_replicas(&self, set: &ReplicaSet, next: &ReplicaSet) -> bool {
+    async fn mark_first_replicas(&self, set: &RecordedSet, next: &ReplicaSet) -> bool {
         let commit = CommitId { revision: 0, epoch: self.epoch() };
-        let request = FileRequest::Remember { commit, replica_set: Vec::new() };
+        let request = to_remember(commit, set);
         let heard = self.heard_disks();
-        let marking = next.workers().unique().map(async |worker| {
-            let Some(holder) = heard.iter().find(|it| it.name == worker) else {
-                return set.contains(worker);
+        let marking = next.disks().unique().map(async |disk| {
+            let Some(holder) = heard.iter().find(|it| it.disk == disk) else {
+                return set.contains(disk);
             };
             let asking = self.0.workers.ask(holder, request.clone());
             let is_marked = matches!(clock::timeout(FOR_A_SLOW_REPLICA, asking).await, Some(Ok(_)));
             self.update_member(holder, |it| it.replica_failed_at = (!is_marked).then(Instant::now));
-            is_marked || set.contains(worker)
+            is_marked || set.contains(disk)
         });
         join_all(marking).await.into_iter().all(|it| it)
     }
@@ -159,17 +164,28 @@ impl Storage {
 
     fn without_removed(&self, set: &ReplicaSet) -> Option<ReplicaSet> {
         let disk_registry = self.0.disk_registry.borrow();
-        let serves_or_is_removed = |worker| match disk_registry.disk_of(worker) {
+        let serves_or_is_removed = |it: &Replica| match disk_registry.holder_of(it, set) {
             Some(member) => member.serves(),
-            None => self.is_removed(worker),
+            None => self.is_removed(&it.worker),
         };
+        let has_removed = set.replicas().any(|it| disk_registry.holder_of(it, set).is_none());
         let present = disk_registry.members.values().filter(|it| it.serves());
-        let present = Vec::from_iter(present.map(|it| Replica::from(&*it.holder)));
-        let has_removed = set.workers().any(|it| disk_registry.disk_of(it).is_none());
-        set.forced(&present).filter(|_| has_removed && set.workers().all(serves_or_is_removed))
+        let present = present.map(|it| Replica::from(&*it.holder));
+        (has_removed && set.replicas().all(serves_or_is_removed))
+            .then(|| set.forced(&Vec::from_iter(present)))?
     }
 
-    /// All workers that have joined, and the members of `set` that are overdue or retired without having done so.
+    /// If the set has a quorum only with the disks that its workers have come back with. Otherwise it
+    /// changes as after any loss.
+    fn with_successors(&self, set: &ReplicaSet) -> Option<ReplicaSet> {
+        let disk_registry = self.0.disk_registry.borrow();
+        let successor = |it: &Replica| Some((&*disk_registry.successor_of(it, set)?.holder).into());
+        let next = set.with_successors(successor);
+        (!disk_registry.serves_a_quorum(set) && disk_registry.serves_a_quorum(&next))
+            .then_some(next)
+    }
+
+    /// All disks that have joined, and the members of `set` that are overdue or retired without having done so.
     fn candidates(&self, set: &ReplicaSet, last: Option<CommitId>) -> Vec<Candidate> {
         let (is_keeper, leaving) = (self.is_keeper(), self.0.driver.leaving_workers());
         let known = self.0.catalog.manifest_store().last_read();
@@ -187,36 +203,24 @@ impl Storage {
                 _ => Availability::Away,
             }
         };
-        let mut joined = disk_registry.members.values().collect_vec();
-        joined.sort_by_key(|it| (&it.holder.name, std::cmp::Reverse(it.recency())));
-        joined.dedup_by_key(|it| &it.holder.name);
-        let is_up_to_date = |it: &Member| it.serves() && last.is_none_or(|last| it.has(last));
-        let renamed = joined.iter().filter(|it| it.live).filter_map(|it| {
-            let replica = Replica { worker: it.former_name.clone()?, zone: None };
-            Some(Candidate {
-                replica,
-                availability: Availability::Retiring,
-                is_up_to_date: is_up_to_date(it),
-            })
-        });
-        let joined = joined.iter().map(|it| Candidate {
+        let is_succeeded = |it: &&Replica| disk_registry.successor_of(it, set).is_some();
+        let gone = Vec::from_iter(set.replicas().filter(is_succeeded).map(|it| it.disk));
+        let joined = disk_registry.members.values().filter(|it| !gone.contains(&it.holder.disk));
+        let joined = joined.sorted_by_key(|it| &it.holder.name).map(|it| Candidate {
             replica: Replica::from(&*it.holder),
             availability: availability(it),
-            is_up_to_date: is_up_to_date(it),
+            is_up_to_date: it.serves() && last.is_none_or(|last| it.has(last)),
         });
         let has_waited = is_keeper && self.0.started.elapsed() > self.0.repair_after;
-        let unseen = set
-            .members
-            .iter()
-            .chain(&set.previous)
-            .filter(|it| disk_registry.disk_of(&it.worker).is_none());
-        let unseen = unseen.filter_map(|it| {
-            let availability = match known.has_retired(&it.worker) {
-                true => Availability::Retiring,
+        let others = set.replicas().filter_map(|it| {
+            let availability = match disk_registry.members.contains_key(&it.disk) {
+                _ if gone.contains(&it.disk) => Availability::Retiring,
+                true => return None,
+                false if known.has_retired(&it.worker) => Availability::Retiring,
                 false => has_waited.then_some(Availability::Overdue)?,
             };
             Some(Candidate { replica: it.clone(), availability, is_up_to_date: false })
         });
-        renamed.chain(joined).chain(unseen).collect()
+        joined.chain(others).collect()
     }
 }

@@ -26,6 +26,7 @@ use pivotwell_replication::{
 use pivotwell_transport::flight::stuck;
 
 use super::Storage;
+use super::catalog_replicas::to_remember;
 use super::disk_registry::{DiskRegistry, MOST_MISSED_INVENTORIES, Member};
 use super::reading::{file_on, holders_of};
 use crate::clock;
@@ -150,8 +151,7 @@ impl Storage {
                 clock::timeout(FOR_A_SLOW_DISK, self.replicate(commit, &set)).await == Some(true)
             };
             if commit.is_none() || OptionFuture::from(commit.map(replicating)).await == Some(true) {
-                let replica_set = set.workers().unique().map_into().collect();
-                let remember = commit.map(|commit| FileRequest::Remember { commit, replica_set });
+                let remember = commit.map(|commit| to_remember(commit, &set));
                 join_all(calls.into_values().map(|call| self.make_call(call, &remember))).await;
             }
         }
@@ -385,7 +385,6 @@ impl Storage {
         self.0.disk_registry.send_modify(|disk_registry| {
             disk_registry.zones_needed = super::zones::needed(&asked.members, manifests, set);
             for (disk, member) in &mut disk_registry.members {
-                member.former_name = asked.former_name(&member.holder, manifests, set);
                 let answered =
                     asked.inventories.contains_key(disk) && asked.members[disk].run == member.run;
                 if answered && member.ahead.is_none() && !member.reconciled {
@@ -397,7 +396,7 @@ impl Storage {
                 member.is_listed = manifests.disks.contains_key(disk);
                 member.retiring = manifests.is_retiring(&member.holder);
                 member.is_needed = manifests.files.listed_on(*disk).files > 0
-                    || set.contains(&member.holder.name)
+                    || set.replicas().any(|it| it.disk == *disk || it.worker == member.holder.name)
                     || last_holders.as_ref().is_none_or(|it| it.contains(&member.holder.name));
                 let held = in_use.get(disk).copied().unwrap_or_default();
                 (member.files, member.bytes) = (held.files, held.bytes);
@@ -449,9 +448,7 @@ impl Storage {
             let known = all.disks.get(&it.disk).map(|known| &known.holder);
             known.is_none_or(|known| known.name != it.name || known.address != it.address)
         };
-        // The catalog keeps a replica's former name until the set has its new one.
-        let seen = answered.filter(|it| is_news(it) && asked.former_name(it, all, set).is_none());
-        let seen = Vec::from_iter(seen);
+        let seen = Vec::from_iter(answered.filter(is_news));
         let is_spent = |disk: &&DiskId| {
             let since = asked.members.get(disk).map_or(Some(self.0.started), |it| it.missed_since);
             let long_gone = since.is_some_and(|since| since.elapsed() > self.0.repair_after);
@@ -555,13 +552,6 @@ impl Asked {
                 None => {}
             }
         }
-    }
-
-    /// See [`Member::former_name`].
-    fn former_name(&self, disk: &Holder, all: &Manifests, set: &ReplicaSet) -> Option<String> {
-        let former = &all.disks.get(&disk.disk)?.holder.name;
-        let is_taken = || self.members.values().any(|it| it.live && it.holder.name == *former);
-        (set.lets_stand_in(former, &disk.name) && !is_taken()).then(|| former.clone())
     }
 }
 

@@ -3,10 +3,10 @@
 use std::rc::Rc;
 
 use pivotwell_protocol::EpochId;
-use pivotwell_replication::{Epoch, History, LEAP, ReplicaSet, Witness, has_leapt};
+use pivotwell_replication::{Epoch, LEAP, Origin, Replica, ReplicaSet, has_leapt};
 use rand::RngExt;
 
-use crate::world::{Catalog, Disk, Outcome, Violation, World};
+use crate::world::{Catalog, Disk, Outcome, Violation, Worker, World};
 
 impl World {
     /// Those that have a commit which the catalog lacks, and no two alike.
@@ -26,7 +26,7 @@ impl World {
     pub fn recover(&mut self, at: usize) -> Outcome {
         (0..self.workers.len()).for_each(|worker| self.hear(at, worker));
         while self.refresh(at)
-            && let Some((replica, set, is_tentative)) = self.replica_to_recover_from(at)
+            && let Some(replica) = self.replica_to_recover_from(at)
         {
             let mut taken =
                 self.database.changes.keys().filter(|it| !replica.changes.contains_key(it));
@@ -47,10 +47,10 @@ impl World {
                     own.given_up = given_up;
                 }
                 catalog.epochs.0.values_mut().for_each(|it| it.closed = true);
-                (catalog.set, catalog.forced_at) = (set, replica.forced_at);
+                (catalog.set, catalog.forced_at) = (replica.set.clone(), replica.forced_at);
                 catalog.doubtfully_proven_at = replica.doubtfully_proven_at;
                 catalog.owes_two_replicas = replica.owes_two_replicas;
-                catalog.is_tentative |= is_tentative;
+                catalog.cluster.former.extend(replica.cluster.all().cloned());
                 catalog.recoveries += 1;
             });
             self.coordinators[at].end_period();
@@ -65,39 +65,22 @@ impl World {
         Ok(())
     }
 
-    /// With the set to record, and whether the recovery is tentative.
-    fn replica_to_recover_from(&self, at: usize) -> Option<(Rc<Catalog>, ReplicaSet, bool)> {
+    fn replica_to_recover_from(&self, at: usize) -> Option<Rc<Catalog>> {
         let (own, replicas) = (self.database.history(), self.replicas_ahead(at));
         let all = Vec::from_iter(replicas.iter().map(|it| it.history()));
-        let held = |worker: &str| self.last_commit_of(at, worker);
-        let [only] = History::foremost(&Vec::from_iter(&all), held)[..] else { return None };
-        let step = all[only].step_for(&own, all.iter().filter_map(|it| it.epochs.last_commit()));
-        let step = all.iter().position(|it| it.epochs.last_commit() == step);
-        let witness = |worker: &str| {
-            let heard = self.coordinators[at].heard.get(&self.number_of(worker));
-            heard.map_or(Witness::Unheard, |(_, status)| Witness::of(status, true, &own))
-        };
-        let (only, standing) = step
-            .and_then(|it| {
-                Some((it, all[only].standing_at(&all[it], &own, self.origin(), witness)?))
-            })
-            .unwrap_or((only, all[only].standing_of(&own, self.origin(), witness)));
-        let may_replace = all[only].may_replace(&own, standing)
+        let (held, has_moved) = (|it| self.last_commit_of(at, it), self.origin() != Origin::Same);
+        let only = own.choose(&Vec::from_iter(&all), has_moved, held).ok()?;
+        let may_replace = all[only].may_replace(&own, has_moved)
             || !self.rules.gives_up_by_id
                 && has_leapt(self.database.revision, replicas[only].revision);
-        may_replace.then(|| {
-            (
-                replicas[only].clone(),
-                all[only].set_after_recovery(&own, standing),
-                standing.is_tentative,
-            )
-        })
+        may_replace.then(|| replicas[only].clone())
     }
 
     /// `ALTER WORKER … RETIRE` of one that is away, whose disk is gone for good.
     pub fn give_up(&mut self, at: usize, number: usize) {
-        let serves = |worker: &str| self.serves(at, self.number_of(worker));
-        let rest = self.database.set.without(&self.workers[number].replica.worker);
+        let serves = |disk| self.disk_serves(at, disk);
+        let own = self.database.set.replicas().find(|it| self.number_of(it.disk) == number);
+        let rest = own.and_then(|it| self.database.set.without(&it.worker));
         let rest =
             rest.filter(|rest| !self.database.set.is_quorum(serves) && rest.is_quorum(serves));
         if let Some(rest) = rest.filter(|_| self.refresh_proven(at) && self.is_renewed(at)) {
@@ -117,14 +100,18 @@ impl World {
     /// that, they may come back once beside a backup.
     pub fn accept(&mut self, at: usize) -> Outcome {
         self.settle(at)?;
-        let present = self.workers.iter().filter(|it| it.is_up).map(|it| it.replica.clone());
+        // A worker that is refused ends.
+        (0..self.workers.len()).for_each(|it| self.workers[it].is_up = self.has_joined(it));
+        let present = self.workers.iter().filter(|it| it.is_up).map(Worker::replica);
         let (present, backup) = (Vec::from_iter(present), self.database.clone());
         let forced = self.database.set.forced(&present);
         let is_proven = self.coordinators[at].is_proven && self.is_renewed(at);
         if present.is_empty() || is_proven && forced.is_none() {
             return Ok(());
         }
-        let is_absent = |name: &str| present.iter().all(|it| it.worker != name);
+        let absent = self.disks.iter().filter(|(_, it)| !self.workers[**it].is_up);
+        let absent = Vec::from_iter(absent.map(|(disk, _)| *disk));
+        let is_absent = |disk| absent.contains(&disk);
         let do_they_matter =
             forced.is_some() || self.sets.iter().any(|set| set.could_hide_a_commit(is_absent));
         let own = &self.coordinators[at];
@@ -142,7 +129,9 @@ impl World {
         // Where they matter, they are destroyed below, and are judged strictly until then.
         let absent = self.workers.iter_mut().filter(|it| !it.is_up && !do_they_matter);
         absent.for_each(|it| it.disk.was_left_out = true);
+        let ids = (!is_proven && self.origin() != Origin::Copy).then(|| self.next_ids(&[]));
         self.commit(at, |catalog| {
+            catalog.cluster = ids.unwrap_or(catalog.cluster.clone());
             if !is_proven {
                 catalog.give_up(seen);
                 catalog.leap();
@@ -159,7 +148,12 @@ impl World {
         (0..self.workers.len()).for_each(|worker| self.tell(at, worker));
         if do_they_matter {
             // A catalog that names none of the workers who went on cannot learn that they did.
-            let is_any_cut_out = self.sets.iter().any(|set| set.workers().all(is_absent));
+            // Nor can it if new disks have their names, which says that they are gone.
+            let is_any_cut_out = self.sets.iter().any(|set| {
+                let absent = || self.workers.iter().filter(|it| !it.is_up);
+                set.replicas()
+                    .all(|it| is_absent(it.disk) || absent().any(|new| new.is_new_for(it, set)))
+            });
             if !is_any_cut_out && self.rng.random_bool(0.3) {
                 self.return_beside(at, &backup)?;
             }
@@ -185,7 +179,8 @@ impl World {
         let were_refused = self.rng.random::<bool>();
         let back = self.workers.iter_mut().filter(|it| it.is_up && !it.is_damaged);
         back.for_each(|it| it.disk.was_away &= !were_refused);
-        self.restore(backup);
+        let names_later_ids = self.rng.random();
+        self.restore(backup, names_later_ids);
         self.restart_coordinator(at, true);
         self.note("returned beside a backup", ());
         self.recover(at)?;
@@ -194,12 +189,14 @@ impl World {
         Ok(())
     }
 
-    /// A backup is accepted apart from the cluster, on a spare worker, which then joins the cluster.
+    /// A backup is accepted apart from the cluster, on a spare worker, which is then started for the cluster.
     pub fn try_out_a_backup(&mut self, number: usize) {
-        let spare = self.workers[number].replica.clone();
+        let disk = self.new_disk(number);
+        let spare = Replica { disk: disk.id, ..self.workers[number].replica() };
         let backup = &self.earlier[self.rng.random_range(0..self.earlier.len())];
         let is_too_early = backup.set.members.is_empty() || self.database.set.members.is_empty();
-        if is_too_early || self.sets.iter().any(|it| it.contains(&spare.worker)) {
+        let is_its = |disk| self.number_of(disk) == number;
+        if is_too_early || self.sets.iter().any(|it| it.disks().any(is_its)) {
             return;
         }
         let mut trial = Catalog::clone(backup);
@@ -208,11 +205,10 @@ impl World {
         let epoch = Epoch { committed: trial.revision, ..Epoch::default() };
         trial.epochs.0.insert(EpochId(self.rng.random()), epoch);
         let (told, worker) = (trial.epochs.last_commit(), &mut self.workers[number]);
-        worker.disk = Disk { told, replica: Some(Rc::new(trial)), ..Disk::default() };
+        let cluster = Some(if self.rules.takes_new_ids { "trial" } else { "first" }.into());
+        worker.disk = Disk { told, cluster, replica: Some(Rc::new(trial)), ..disk };
         worker.is_up = false;
         self.start(number);
-        // A backup from before the first worker cannot tell the cluster from the trial.
-        self.earlier.retain(|it| !it.set.members.is_empty());
         self.note("tried out a backup", (number, told));
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use pivotwell_protocol::{CommitId, EpochId, RecordEnd, RecordSpan, ReplicaStatus};
+use pivotwell_protocol::{CommitId, DiskId, EpochId, RecordEnd, RecordSpan, ReplicaStatus};
 use pivotwell_replication::{
-    Availability, Candidate, Epoch, Evidence, LocalRecord, LoggedCommit, Origin, ReplicaSet,
-    Report, SeenCommits, Verdict, has_leapt, judge, renews,
+    Availability, Candidate, Epoch, Evidence, LocalRecord, LoggedCommit, Origin, Replica,
+    ReplicaSet, Report, SeenCommits, Verdict, has_leapt, judge, renews,
 };
 use rand::RngExt;
 
@@ -27,14 +27,14 @@ pub struct Coordinator {
     tried: Option<CommitId>,
     seen: SeenCommits,
     cache: Cache,
-    /// What each worker last said, and in which of its runs.
-    pub heard: BTreeMap<usize, (u64, ReplicaStatus)>,
-    pub ahead: BTreeMap<usize, CommitId>,
+    /// What each disk last said, and in which run of its worker.
+    pub heard: BTreeMap<DiskId, (u64, ReplicaStatus)>,
+    pub ahead: BTreeMap<DiskId, CommitId>,
     /// The workers that it cannot reach.
     pub cut_off: BTreeSet<usize>,
     pub writer: Writer,
     /// The answers of the replicas that have yet to be weighed, and the period before they were asked.
-    asked: Option<(u64, BTreeMap<usize, ReplicaStatus>)>,
+    asked: Option<(u64, BTreeMap<DiskId, ReplicaStatus>)>,
     /// The changes that wait for a quorum.
     pub unconfirmed: Vec<(u64, CommitId)>,
     held: Option<Answer>,
@@ -148,46 +148,91 @@ impl World {
         *self.coordinators[at].tried.insert(CommitId { revision: self.database.revision, epoch })
     }
 
+    pub fn has_joined(&self, worker: usize) -> bool {
+        self.workers[worker].is_up && self.workers[worker].disk.may_join(&self.database.cluster)
+    }
+
     pub fn reaches(&self, at: usize, worker: usize) -> bool {
-        self.workers[worker].is_up && !self.coordinators[at].cut_off.contains(&worker)
+        self.has_joined(worker) && !self.coordinators[at].cut_off.contains(&worker)
     }
 
     pub fn serves(&self, at: usize, worker: usize) -> bool {
-        let (heard, now) = (self.coordinators[at].heard.get(&worker), &self.workers[worker]);
+        let now = &self.workers[worker];
+        let heard = self.coordinators[at].heard.get(&now.disk.id);
         self.reaches(at, worker) && heard.is_some_and(|(run, _)| *run == now.run)
     }
 
-    pub fn number_of(&self, worker: &str) -> usize {
-        self.workers.iter().position(|it| it.replica.worker == worker).unwrap()
+    pub fn number_of(&self, disk: DiskId) -> usize {
+        self.disks[&disk]
     }
 
-    fn has(&self, at: usize, worker: usize, commit: CommitId) -> bool {
+    pub fn disk_serves(&self, at: usize, disk: DiskId) -> bool {
+        let worker = self.number_of(disk);
+        self.workers[worker].disk.id == disk && self.serves(at, worker)
+    }
+
+    /// The disk that serves in the place of the replica's own.
+    fn successor_of(&self, at: usize, replica: &Replica) -> Option<Replica> {
+        let named =
+            self.workers.iter().find(|it| it.is_new_for(replica, &self.database.set))?.replica();
+        (self.disk_serves(at, named.disk) && !self.disk_serves(at, replica.disk)).then_some(named)
+    }
+
+    /// Of each replica that has answered, or whose successor has.
+    fn reports(
+        &self,
+        at: usize,
+        answers: &BTreeMap<DiskId, ReplicaStatus>,
+    ) -> BTreeMap<DiskId, Report> {
+        let report = |status| match Report::of(status, &self.database.epochs) {
+            Report::WasAway if !self.rules.doubts_the_absent => Report::Agrees,
+            report => report,
+        };
+        let mut all = BTreeMap::from_iter(answers.iter().map(|(disk, it)| (*disk, report(it))));
+        for replica in self.database.set.replicas() {
+            if let Some(Replica { disk, .. }) = self.successor_of(at, replica)
+                && let Some(status) = answers.get(&disk)
+            {
+                all.insert(replica.disk, report(status).in_place_of(replica, disk));
+            }
+        }
+        all
+    }
+
+    fn answers(&self, at: usize) -> BTreeMap<DiskId, ReplicaStatus> {
+        let serving = (0..self.workers.len()).filter(|&worker| self.serves(at, worker));
+        serving.map(|it| &self.workers[it].disk).map(|it| (it.id, it.status())).collect()
+    }
+
+    fn has(&self, at: usize, disk: DiskId, commit: CommitId) -> bool {
         let own = &self.coordinators[at];
-        !own.ahead.contains_key(&worker)
-            && own.heard.get(&worker).is_some_and(|it| it.1.has(commit))
+        !own.ahead.contains_key(&disk) && own.heard.get(&disk).is_some_and(|it| it.1.has(commit))
     }
 
     pub fn is_on_a_quorum(&self, at: usize, commit: CommitId) -> bool {
         let set = &self.coordinators[at].cache.set;
-        let has = |worker: &str| self.has(at, self.number_of(worker), commit);
+        let has = |disk| self.has(at, disk, commit);
         match self.rules.has_quorum {
             true => set.is_quorum(has),
-            false => set.workers().all(|it| has(it) || !self.serves(at, self.number_of(it))),
+            false => set.disks().all(|it| has(it) || !self.disk_serves(at, it)),
         }
     }
 
     /// A worker's inventory.
     pub fn hear(&mut self, at: usize, worker: usize) {
         if self.reaches(at, worker) && self.refresh(at) {
-            let (own, now) = (&mut self.coordinators[at], &self.workers[worker]);
-            let mut status = now.disk.status();
+            let (own, now) = (&mut self.coordinators[at], &mut self.workers[worker]);
+            if self.database.adopts || now.disk.cluster.is_none() {
+                now.disk.follow(&self.database.cluster);
+            }
+            let (disk, mut status) = (now.disk.id, now.disk.status());
             match self.database.epochs.first_unknown(&status) {
-                Some(commit) if own.ahead.insert(worker, commit).is_none() => own.end_period(),
+                Some(commit) if own.ahead.insert(disk, commit).is_none() => own.end_period(),
                 Some(_) => {}
-                None => drop(own.ahead.remove(&worker)),
+                None => drop(own.ahead.remove(&disk)),
             }
             self.database.epochs.vet(&mut status);
-            own.heard.insert(worker, (now.run, status));
+            own.heard.insert(disk, (now.run, status));
         }
     }
 
@@ -206,7 +251,7 @@ impl World {
     fn candidates(&self, at: usize) -> Vec<Candidate> {
         let last = self.database.epochs.last_commit();
         let workers = self.workers.iter().enumerate().map(|(number, worker)| Candidate {
-            replica: worker.replica.clone(),
+            replica: worker.replica(),
             availability: match (worker.is_retiring, self.serves(at, number)) {
                 (true, true) if number % 2 == 1 && self.rules.keeps_two_replicas => {
                     Availability::Draining
@@ -218,9 +263,19 @@ impl World {
                 _ => Availability::Away,
             },
             is_up_to_date: self.serves(at, number)
-                && last.is_none_or(|it| self.has(at, number, it)),
+                && last.is_none_or(|it| self.has(at, worker.disk.id, it)),
         });
-        workers.collect()
+        // Their disks are not the ones that their workers have now.
+        let others = self.database.set.replicas().filter(|it| !self.disk_serves(at, it.disk));
+        let others = others.filter_map(|it| {
+            let availability = match self.successor_of(at, it) {
+                Some(_) => Availability::Retiring,
+                None if self.workers.iter().any(|worker| worker.disk.id == it.disk) => return None,
+                None => (at == 0).then_some(Availability::Overdue)?,
+            };
+            Some(Candidate { replica: it.clone(), availability, is_up_to_date: false })
+        });
+        others.chain(workers).collect()
     }
 
     /// Sends records to the replicas, and to the workers that are to become replicas.
@@ -231,20 +286,20 @@ impl World {
         let (catalog, own) = (&self.database, &self.coordinators[at]);
         let wanted = catalog.set.wanted(&self.candidates(at));
         let is_renewed = self.is_renewed(at);
-        for (&number, (run, status)) in &own.heard {
-            let worker = &self.workers[number].replica;
-            let is_replica = catalog.set.contains(&worker.worker) || wanted.contains(worker);
+        for (&disk, (run, status)) in &own.heard {
+            let is_replica = catalog.set.contains(disk) || wanted.iter().any(|it| it.disk == disk);
             let has_forgotten = status.last_commit.is_none() || status.is_suspect();
-            let may_be_told = !own.ahead.contains_key(&number)
+            let may_be_told = !own.ahead.contains_key(&disk)
                 && (!has_forgotten || is_renewed || own.is_accepting);
-            if is_replica && may_be_told && self.serves(at, number) && !status.has(mark.commit) {
+            if is_replica && may_be_told && self.disk_serves(at, disk) && !status.has(mark.commit) {
                 let known = catalog.epochs.replaceable_on(status, 0);
                 let end = RecordEnd {
                     span: RecordSpan { since: 0, mark },
                     known,
                     replica_set: Vec::new(),
+                    cluster: catalog.cluster.clone(),
                 };
-                let (from, to) = ((at, own.process), (number, *run));
+                let (from, to) = ((at, own.process), (self.number_of(disk), *run));
                 self.network.push(Message { from, to, catalog: catalog.clone(), end });
             }
         }
@@ -256,14 +311,18 @@ impl World {
         if !worker.is_up || worker.run != run {
             return;
         }
-        worker.is_damaged &= !worker.disk.extend(&message);
+        worker.note_name();
+        // A new disk makes up for an earlier one only once the set has dropped that.
+        let is_earlier = |it| self.disks[&it] == number && it != worker.disk.id;
+        let awaits_a_change = message.catalog.set.disks().any(is_earlier);
+        worker.is_damaged &= !worker.disk.extend(&message) || awaits_a_change;
         let (own, mut status) = (&mut self.coordinators[at], worker.disk.status());
         message.catalog.epochs.vet(&mut status);
         if !is_answered || own.process != process {
             return;
         }
         if status.commits().all(|it| it.is_implied_by(&message.end.known)) {
-            own.heard.insert(number, (run, status));
+            own.heard.insert(worker.disk.id, (run, status));
         } else if !own.is_paused {
             self.hear(at, number);
         }
@@ -280,7 +339,7 @@ impl World {
                 self.coordinators[at].record = self.coordinators[at].record.max(Some(commit));
                 self.confirmed.insert(id);
                 self.note("confirmed", (at, commit));
-                let replicas = BTreeSet::from_iter(self.database.set.workers());
+                let replicas = BTreeSet::from_iter(self.database.set.disks());
                 if self.database.owes_two_replicas && replicas.len() < 2 {
                     return Err(Violation::OneDisk);
                 }
@@ -293,11 +352,8 @@ impl World {
 
     /// What the replicas answer if they are asked now. The only coordinator need not ask.
     pub fn is_renewed(&self, at: usize) -> bool {
-        let report = |worker: &str| match self.number_of(worker) {
-            it if self.serves(at, it) => {
-                Report::of(&self.workers[it].disk.status(), &self.database.epochs)
-            }
-            _ => Report::Silent,
+        let report = |disk| {
+            self.reports(at, &self.answers(at)).get(&disk).copied().unwrap_or(Report::Silent)
         };
         !(self.rules.renews_proofs && self.needs_renewals)
             || self.coordinators.len() == 1
@@ -312,20 +368,27 @@ impl World {
             && self.is_renewed(at)
         {
             let worker = &mut self.workers[number];
+            worker.disk.follow(&self.database.cluster);
+            worker.note_name();
             worker.disk.remember(last);
-            worker.is_damaged &= self.database.set.contains(&worker.replica.worker);
+            worker.is_damaged &= self.database.set.disks().any(|it| self.disks[&it] == number);
         }
     }
 
     pub fn review(&mut self, at: usize) {
-        if self.refresh_proven(at)
-            && let Some(mut next) = self.database.set.next(&self.candidates(at))
-            && self.is_renewed(at)
-        {
+        if !self.refresh_proven(at) || !self.is_renewed(at) {
+            return;
+        }
+        let serves = |disk| self.disk_serves(at, disk);
+        let next = self.database.set.with_successors(|it| self.successor_of(at, it));
+        if !self.database.set.is_quorum(serves) && next.is_quorum(serves) {
+            self.note("took successors", (at, Vec::from_iter(next.disks())));
+            self.commit(at, |catalog| (catalog.set, catalog.forced_at) = (next, catalog.revision));
+        } else if let Some(mut next) = self.database.set.next(&self.candidates(at)) {
             next.previous.retain(|_| self.rules.changes_in_two_steps);
-            self.note("set changed", (at, Vec::from_iter(next.workers()), next.members.len()));
+            self.note("set changed", (at, Vec::from_iter(next.disks()), next.members.len()));
             let is_retired = |it: usize| self.workers[it].is_retiring && it.is_multiple_of(2);
-            let has_retired = self.database.set.workers().any(|it| is_retired(self.number_of(it)));
+            let has_retired = self.database.set.disks().any(|it| is_retired(self.number_of(it)));
             self.commit(at, |catalog| {
                 catalog.owes_two_replicas |= next.previous.is_empty() && next.members.len() > 1;
                 catalog.owes_two_replicas &= !has_retired;
@@ -365,9 +428,7 @@ impl World {
 
     pub fn ask_replicas(&mut self, at: usize) {
         if self.refresh(at) && !self.coordinators[at].is_proven {
-            let serving = (0..self.workers.len()).filter(|&worker| self.serves(at, worker));
-            let answers =
-                serving.map(|worker| (worker, self.workers[worker].disk.status())).collect();
+            let answers = self.answers(at);
             self.coordinators[at].asked = Some((self.coordinators[at].period, answers));
         }
     }
@@ -384,19 +445,14 @@ impl World {
     fn verdict(
         &self,
         at: usize,
-        answers: &BTreeMap<usize, ReplicaStatus>,
+        answers: &BTreeMap<DiskId, ReplicaStatus>,
     ) -> (Verdict, bool, bool) {
         let (own, catalog) = (&self.coordinators[at], &self.database);
-        let name = |number: &usize| self.workers[*number].replica.worker.clone();
-        let report = |status| match Report::of(status, &catalog.epochs) {
-            Report::WasAway if !self.rules.doubts_the_absent => Report::Agrees,
-            report => report,
-        };
-        let reports = answers.iter().map(|(it, status)| (name(it), report(status)));
+        let reports = self.reports(at, answers).into_iter();
         let ahead = own.ahead.iter().filter(|(_, commit)| !catalog.epochs.account_for(**commit));
         let evidence = Evidence {
             set: &catalog.set,
-            reports: &reports.chain(ahead.map(|(it, _)| (name(it), Report::Ahead))).collect(),
+            reports: &reports.chain(ahead.map(|(it, _)| (*it, Report::Ahead))).collect(),
             local_record: match own.record {
                 Some(commit) if LocalRecord::is_ahead(commit, &catalog.epochs) => {
                     LocalRecord::Ahead
@@ -410,11 +466,7 @@ impl World {
             },
             has_commits: catalog.epochs.last_commit().is_some(),
         };
-        let held = |worker: &str| self.last_commit_of(at, worker);
-        let verdict = match catalog.is_tentative {
-            true => catalog.history().judge_tentative(&evidence, held),
-            false => judge(&evidence),
-        };
+        let verdict = judge(&evidence);
         let may_outvote = verdict == Verdict::Stale && evidence.holds_without_those_ahead();
         (verdict, may_outvote, evidence.rests_on_doubtful_disks())
     }
@@ -429,7 +481,8 @@ impl World {
                     if is_doubtful {
                         self.write(at, |it| it.doubtfully_proven_at = it.revision);
                     }
-                    self.write_off_changes(answers.into_keys());
+                    let witnesses = Vec::from_iter(answers.keys().map(|it| self.number_of(*it)));
+                    self.write_off_changes(witnesses.into_iter());
                     self.believe(at);
                     self.note("proven", at);
                 }
@@ -440,20 +493,20 @@ impl World {
         self.release_answer(at)
     }
 
-    pub fn last_commit_of(&self, at: usize, worker: &str) -> Option<CommitId> {
-        let (_, status) = self.coordinators[at].heard.get(&self.number_of(worker))?;
+    pub fn last_commit_of(&self, at: usize, disk: DiskId) -> Option<CommitId> {
+        let (_, status) = self.coordinators[at].heard.get(&disk)?;
         status.last_commit.filter(|_| !status.is_suspect())
     }
 
     fn outvote(&mut self, at: usize) {
         let (own, mut seen) = (self.database.history(), Vec::new());
-        for (&number, &ahead) in &self.coordinators[at].ahead {
+        for (&disk, &ahead) in &self.coordinators[at].ahead {
             let is_outvoted = |theirs: &&Rc<Catalog>| {
-                self.serves(at, number)
+                self.disk_serves(at, disk)
                     && theirs.epochs.have(ahead)
                     && own.outvotes(&theirs.history(), |it| self.last_commit_of(at, it))
             };
-            match self.workers[number].disk.replica.as_ref().filter(is_outvoted) {
+            match self.workers[self.number_of(disk)].disk.replica.as_ref().filter(is_outvoted) {
                 Some(theirs) => seen.extend(theirs.epochs.accounted_for()),
                 None => return,
             }
@@ -465,8 +518,11 @@ impl World {
     }
 
     pub fn believe(&mut self, at: usize) {
+        if self.origin() == Origin::Copy && !self.database.adopts {
+            Rc::make_mut(&mut self.database).cluster = self.next_ids(&[]);
+        }
         let catalog = Rc::make_mut(&mut self.database);
-        (catalog.home, catalog.is_tentative) = (self.identity, false);
+        (catalog.home, catalog.adopts) = (self.identity, false);
         let own = &mut self.coordinators[at];
         (own.is_proven, own.record) = (true, own.record.max(self.database.epochs.last_commit()));
         own.ahead.clear();

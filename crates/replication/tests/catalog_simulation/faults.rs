@@ -28,7 +28,7 @@ impl World {
             }
             31..36 => (0..self.workers.len()).for_each(|it| self.start(it)),
             36..40 => self.empty(&[worker], false),
-            40 => self.swap_disks(worker),
+            40 => self.swap_names(worker),
             41..43 => {
                 let is_for_good = self.rng.random_bool(0.3);
                 self.empty(&self.zone_of(worker), is_for_good);
@@ -49,7 +49,8 @@ impl World {
             68..72 => self.fail_over(),
             72..74 => return self.fail_over_in_mid_commit(at),
             74..77 => self.restore_in_place(),
-            77..79 => self.restore_a_backup(),
+            77 => self.restore_a_backup(true),
+            78 => self.restore_a_backup(false),
             _ if self.coordinators[at].is_paused => {}
             106 => return self.fail_over_in_mid_move(at),
             79..82 => self.give_up(at, worker),
@@ -61,9 +62,9 @@ impl World {
     }
 
     fn zone_of(&self, worker: usize) -> Vec<usize> {
-        let zone = &self.workers[worker].replica.zone;
+        let zone = &self.workers[worker].zone;
         let is_there =
-            |it: &usize| *it == worker || zone.is_some() && self.workers[*it].replica.zone == *zone;
+            |it: &usize| *it == worker || zone.is_some() && self.workers[*it].zone == *zone;
         (0..self.workers.len()).filter(is_there).collect()
     }
 
@@ -80,11 +81,9 @@ impl World {
 
     /// Whether these may be damaged too, for every set that a backup may have.
     pub fn may_damage(&self, workers: &[usize]) -> bool {
-        let is_damaged = |name: &str| {
-            let mut all = self.workers.iter().enumerate();
-            all.any(|(number, it)| {
-                it.replica.worker == name && (it.is_damaged || workers.contains(&number))
-            })
+        let is_damaged = |disk| {
+            let number = self.number_of(disk);
+            self.workers[number].is_damaged || workers.contains(&number)
         };
         !self.sets.iter().any(|set| set.could_hide_a_commit(is_damaged))
     }
@@ -95,9 +94,13 @@ impl World {
     }
 
     pub fn destroy(&mut self, number: usize) {
-        self.replace_disk(number, Disk::default());
-        self.workers[number].earlier_disk = Disk::default();
-        self.workers[number].namesakes_disk = Disk::default();
+        // A disk that is emptied under its running worker keeps its id.
+        let disk = match self.rng.random_bool(0.2) {
+            true => Disk { id: self.workers[number].disk.id, ..Disk::default() },
+            false => self.new_disk(number),
+        };
+        self.replace_disk(number, disk.clone());
+        self.lay_out(number, disk);
         self.is_reckless |= !self.may_damage(&[]);
     }
 
@@ -114,16 +117,17 @@ impl World {
         }
     }
 
-    /// Two workers come back with each other's disks.
-    fn swap_disks(&mut self, one: usize) {
+    /// Two workers come back with each other's names. A new disk under a replica's name says that the
+    /// replica is gone, so that counts as damage to it, now or when the worker is next emptied.
+    fn swap_names(&mut self, one: usize) {
         let other = self.any_worker();
-        let is_left = |it: usize| !self.workers[it].is_lost_for_good;
-        if is_left(one) && is_left(other) && self.may_damage(&[one, other]) {
-            let disks = [other, one].map(|it| self.workers[it].disk.clone());
-            for (number, disk) in [one, other].into_iter().zip(disks) {
-                self.replace_disk(number, Disk { was_renamed: true, ..disk });
+        if self.may_damage(&[one, other]) {
+            let names = [other, one].map(|it| self.workers[it].name.clone());
+            for (number, name) in [one, other].into_iter().zip(names) {
+                let worker = &mut self.workers[number];
+                (worker.name, worker.is_up, worker.is_damaged) = (name, false, true);
             }
-            self.note("swapped disks", (one, other));
+            self.note("swapped names", (one, other));
         }
     }
 
@@ -145,11 +149,9 @@ impl World {
 
     fn others_know_better(&self, number: usize) -> bool {
         let last = self.workers.iter().map(|it| it.disk.told).max().flatten();
-        let knows = |name: &str| {
-            let mut all = self.workers.iter().enumerate();
-            all.any(|(other, it)| {
-                other != number && it.replica.worker == name && it.disk.told == last
-            })
+        let knows = |disk| {
+            let other = self.number_of(disk);
+            other != number && self.workers[other].disk.told == last
         };
         self.sets.iter().all(|set| set.is_quorum(knows))
             && self.coordinators.iter().all(|it| it.unconfirmed.is_empty())
@@ -267,8 +269,8 @@ impl World {
     /// All replicas retire, and hear nothing of the set's move. Another coordinator hears only them.
     fn fail_over_in_mid_move(&mut self, at: usize) -> Outcome {
         let (other, before) = (self.any_coordinator(), self.database.clone());
-        let (old, new): (BTreeSet<_>, _) = (0..self.workers.len())
-            .partition(|&it| before.set.contains(&self.workers[it].replica.worker));
+        let (old, new): (BTreeSet<_>, _) =
+            (0..self.workers.len()).partition(|&it| before.set.contains(self.workers[it].disk.id));
         old.iter().for_each(|&it| self.workers[it].is_retiring = true);
         self.replicate(at);
         self.deliver_all();
@@ -295,15 +297,21 @@ impl World {
         self.note("restored in place", self.database.epochs.last_commit());
     }
 
-    pub fn restore_a_backup(&mut self) {
+    pub fn restore_a_backup(&mut self, names_later_ids: bool) {
         let backup = self.earlier[self.rng.random_range(0..self.earlier.len())].clone();
-        self.restore(&backup);
+        self.restore(&backup, names_later_ids);
     }
 
-    pub fn restore(&mut self, backup: &Catalog) {
+    /// With `--adopt`, or else by hand.
+    pub fn restore(&mut self, backup: &Catalog, names_later_ids: bool) {
         self.stop_the_old_primary();
         let log = vec![LoggedCommit { number: 1, id: self.rng.random() }];
-        self.database = Rc::new(Catalog { log, ..backup.clone() });
+        let adopts = names_later_ids || self.rng.random();
+        self.database = Rc::new(Catalog { log, adopts, ..backup.clone() });
+        if adopts {
+            let later = if names_later_ids { self.ids.clone() } else { Vec::new() };
+            Rc::make_mut(&mut self.database).cluster = self.next_ids(&later);
+        }
         (self.run, self.identity.copy) = (self.run + 1, self.identity.copy + 1);
         self.note("restored a backup", self.database.epochs.last_commit());
     }

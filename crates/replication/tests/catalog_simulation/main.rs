@@ -26,6 +26,7 @@ const ALL_RULES: Rules = Rules {
     keeps_two_replicas: true,
     renews_proofs: true,
     doubts_the_absent: true,
+    takes_new_ids: true,
 };
 /// Enough to find each rule's absence.
 const SEEDS: u64 = 10_000;
@@ -99,7 +100,7 @@ fn a_deletion_on_the_word_of_one_database_loses_a_file() {
 
 #[test]
 fn an_acceptance_that_covers_all_lower_revisions_takes_a_change_away() {
-    let found = violations_with(Rules { gives_up_by_id: false, ..ALL_RULES });
+    let found = violations_with(Rules { gives_up_by_id: false, takes_new_ids: false, ..ALL_RULES });
     assert!(found.contains(&Violation::TakenChange), "{found:?}");
 }
 
@@ -122,13 +123,7 @@ fn workers_that_were_given_up_and_vouch_give_an_old_answer() {
 }
 
 #[test]
-fn ops61_only_changes_without_a_copy_are_written_off_beside_a_disk_that_was_left_out() {
-    let mut world = World::new(5_003_060, ALL_RULES);
-    assert_eq!(world.run(), Ok(()));
-    assert_eq!(world.counts[world::WRITTEN_OFF], 1);
-}
-
-#[test]
-fn ops68_a_copied_disk_that_has_gone_further_speaks_for_an_earlier_step() {
-    assert_eq!(World::new(5_070_091, ALL_RULES).run(), Ok(()));
+fn a_trial_with_the_id_of_the_cluster_gives_an_old_answer() {
+    let found = violations_with(Rules { takes_new_ids: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OldAnswer), "{found:?}");
 }

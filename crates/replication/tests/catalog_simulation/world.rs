@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use pivotwell_protocol::{CommitId, RecordEnd, ReplicaMark, ReplicaStatus};
-use pivotwell_replication::{Epoch, Epochs, History, LoggedCommit, Replica, ReplicaSet, has_leapt};
+use pivotwell_protocol::{ClusterIds, CommitId, DiskId, RecordEnd, ReplicaMark, ReplicaStatus};
+use pivotwell_replication::{Epoch, Epochs, History, LoggedCommit, Replica, ReplicaSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -33,6 +33,8 @@ pub struct Rules {
     pub renews_proofs: bool,
     /// Otherwise a replica that may have been given up vouches like any other.
     pub doubts_the_absent: bool,
+    /// Otherwise the trial of a backup has the id of the cluster.
+    pub takes_new_ids: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +72,9 @@ pub struct Catalog {
     pub home: Identity,
     pub forced_at: u64,
     pub doubtfully_proven_at: u64,
-    pub is_tentative: bool,
+    pub cluster: ClusterIds,
+    /// It was restored to adopt its folders, and has not been proven since.
+    pub adopts: bool,
     /// The set has had two members, and nobody has been retired or given up since.
     pub owes_two_replicas: bool,
 }
@@ -92,18 +96,21 @@ pub struct OldPrimary {
 
 #[derive(Clone, Default)]
 pub struct Disk {
+    pub id: DiskId,
+    pub cluster: Option<String>,
+    /// That of its worker, when it was first told.
+    pub first_name: Option<String>,
     pub told: Option<CommitId>,
     pub replica: Option<Rc<Catalog>>,
     pub was_put_back: bool,
-    pub copied_at: u64,
-    pub was_renamed: bool,
     pub was_away: bool,
     /// It was absent from an acceptance, which says that it is gone, and has been told nothing since.
     pub was_left_out: bool,
 }
 
 pub struct Worker {
-    pub replica: Replica,
+    pub name: String,
+    pub zone: Option<String>,
     pub disk: Disk,
     pub is_up: bool,
     pub is_retiring: bool,
@@ -142,6 +149,10 @@ pub struct World {
     pub network: Vec<Message>,
     /// Every set that a catalog has recorded.
     pub sets: Vec<ReplicaSet>,
+    /// The worker of every disk that there has been.
+    pub disks: BTreeMap<DiskId, usize>,
+    /// Every id that the cluster has had. Its administrator knows them.
+    pub ids: Vec<String>,
     pub confirmed: BTreeSet<u64>,
     /// Any number of disks may be emptied. Changes may then be lost, but no answer may be wrong.
     pub is_reckless: bool,
@@ -176,32 +187,35 @@ impl Catalog {
 impl Disk {
     pub fn status(&self) -> ReplicaStatus {
         let head = self.replica.as_ref().and_then(|it| it.mark());
-        let &Self { told: last_commit, was_put_back, was_renamed, was_away, .. } = self;
-        ReplicaStatus {
-            last_commit,
-            was_put_back,
-            copied_at: self.copied_at,
-            was_renamed,
-            was_away,
-            head,
-            ..ReplicaStatus::default()
+        let &Self { told: last_commit, was_put_back, was_away, .. } = self;
+        ReplicaStatus { last_commit, was_put_back, was_away, head, ..ReplicaStatus::default() }
+    }
+
+    /// Says whether it is of that cluster.
+    pub fn follow(&mut self, cluster: &ClusterIds) -> bool {
+        let may_join = self.may_join(cluster);
+        if may_join {
+            self.cluster = Some(cluster.current.clone());
         }
+        may_join
+    }
+
+    pub fn may_join(&self, cluster: &ClusterIds) -> bool {
+        self.cluster.as_ref().is_none_or(|own| cluster.include(own))
     }
 
     pub fn remember(&mut self, commit: CommitId) {
         if self.told.is_none_or(|own| own.revision <= commit.revision) {
-            if self.was_put_back {
-                self.copied_at = commit.revision;
-            }
-            (self.told, self.was_put_back, self.was_renamed) = (Some(commit), false, false);
-            self.was_left_out = false;
+            (self.told, self.was_put_back, self.was_left_out) = (Some(commit), false, false);
         }
     }
 
     /// Says whether it has taken the record.
     pub fn extend(&mut self, message: &Message) -> bool {
         let (status, commit) = (self.status(), message.end.span.mark.commit);
-        let fits = !status.has(commit) && status.commits().all(|it| message.end.may_follow(it));
+        let fits = self.follow(&message.end.cluster)
+            && !status.has(commit)
+            && status.commits().all(|it| message.end.may_follow(it));
         if fits {
             self.replica = Some(message.catalog.clone());
             self.remember(commit);
@@ -210,15 +224,30 @@ impl Disk {
     }
 }
 
+impl Worker {
+    /// Whether its disk may stand for one that is gone.
+    pub fn is_new_for(&self, replica: &Replica, set: &ReplicaSet) -> bool {
+        self.name == replica.worker
+            && self.disk.first_name.as_ref().is_none_or(|it| *it == self.name)
+            && !set.contains(self.disk.id)
+    }
+
+    pub fn note_name(&mut self) {
+        self.disk.first_name.get_or_insert(self.name.clone());
+    }
+
+    pub fn replica(&self) -> Replica {
+        Replica { worker: self.name.clone(), disk: self.disk.id, zone: self.zone.clone() }
+    }
+}
+
 impl World {
     pub fn new(seed: u64, rules: Rules) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (workers, zones) = (rng.random_range(1..=9), rng.random_range(0..=3));
         let worker = |number: usize| Worker {
-            replica: Replica {
-                worker: format!("w{number}"),
-                zone: (zones > 0).then(|| format!("z{}", rng.random_range(0..zones))),
-            },
+            name: format!("w{number}"),
+            zone: (zones > 0).then(|| format!("z{}", rng.random_range(0..zones))),
             disk: Disk::default(),
             is_up: number == 0 || rng.random_bool(0.7),
             is_retiring: false,
@@ -232,25 +261,53 @@ impl World {
         let is_reckless = rng.random_bool(0.2);
         let coordinators =
             (0..rng.random_range(1..=3)).map(|_| Coordinator::new(rng.random())).collect();
-        Self {
+        let database = Rc::new(Catalog { cluster: "first".into(), ..Catalog::default() });
+        let mut world = Self {
             needs_renewals: rng.random(),
             rng,
             rules,
-            database: Rc::default(),
+            database: database.clone(),
             run: 0,
             identity: Identity::default(),
             old_primary: None,
             files: Files::default(),
-            earlier: vec![Rc::default()],
+            earlier: vec![database],
             workers,
             coordinators,
             network: Vec::new(),
             sets: Vec::new(),
+            disks: BTreeMap::new(),
+            ids: vec!["first".into()],
             confirmed: BTreeSet::new(),
             is_reckless,
             events: Vec::new(),
             counts: Counts::new(),
+        };
+        for number in 0..world.workers.len() {
+            let disk = world.new_disk(number);
+            world.lay_out(number, disk);
         }
+        world
+    }
+
+    pub fn new_disk(&mut self, worker: usize) -> Disk {
+        let id = DiskId(self.rng.random());
+        self.disks.insert(id, worker);
+        Disk { id, ..Disk::default() }
+    }
+
+    /// The worker has this disk, and nothing is left of any that it had.
+    pub fn lay_out(&mut self, number: usize, disk: Disk) {
+        self.workers[number].namesakes_disk = self.new_disk(number);
+        let worker = &mut self.workers[number];
+        (worker.earlier_disk, worker.disk) = (disk.clone(), disk);
+    }
+
+    /// The ids that follow the catalog's, if it takes over the folders of those `others` too.
+    pub fn next_ids(&mut self, others: &[String]) -> ClusterIds {
+        let current = self.ids.len().to_string();
+        self.ids.push(current.clone());
+        ClusterIds { current, former: self.database.cluster.all().chain(others).cloned().collect() }
     }
 
     pub fn note(&mut self, event: &'static str, detail: impl std::fmt::Debug) {
@@ -362,8 +419,8 @@ impl World {
     /// That disk then proves a catalog as if neither had been. Only such changes are no longer due.
     pub fn write_off_changes(&mut self, mut witnesses: impl Iterator<Item = usize>) {
         let is_left_out = |it: usize| {
-            let Worker { disk, replica, .. } = &self.workers[it];
-            disk.was_left_out && disk.told.is_some() && self.database.set.contains(&replica.worker)
+            let disk = &self.workers[it].disk;
+            disk.was_left_out && disk.told.is_some() && self.database.set.contains(disk.id)
         };
         if !self.is_reckless || !witnesses.any(is_left_out) {
             return;
@@ -377,25 +434,13 @@ impl World {
         }
     }
 
-    /// Whether a recovery from the revision `restored` has stopped at a part of the history that was
-    /// forced, and forced without the replicas: no quorum of them has a commit of that part.
-    fn may_be_a_trial(&self, history: &Catalog, restored: u64) -> bool {
-        let forced_at = history.history().forced_at;
-        let is_forced = |it: CommitId| history.epochs.have(it) && forced_at <= it.revision;
-        let awaits_the_backups_set =
-            has_leapt(restored, history.revision) && history.set != self.database.set;
-        let was_left = self.database.epochs.last_commit().map_or(0, |it| it.revision) < forced_at
-            && history.epochs.last_commit().is_some_and(is_forced);
-        let took_part =
-            |worker: &str| self.workers[self.number_of(worker)].disk.told.is_some_and(is_forced);
-        (awaits_the_backups_set || was_left) && !self.database.set.is_quorum(took_part)
-    }
-
     /// All nodes come back, with a backup of any age for a catalog.
     fn recover_in_the_end(&mut self) -> Outcome {
         self.network.clear();
         (0..self.workers.len()).for_each(|it| self.start(it));
-        let replicas = Vec::from_iter(self.workers.iter().filter_map(|it| it.disk.replica.clone()));
+        let is_own = |it: &Disk| it.cluster.as_ref().is_none_or(|id| self.ids.contains(id));
+        let own = Vec::from_iter(self.workers.iter().map(|it| it.disk.clone()).filter(is_own));
+        let replicas = Vec::from_iter(own.iter().filter_map(|it| it.replica.clone()));
         let has_all =
             |it: &&Rc<Catalog>| self.confirmed.iter().all(|id| it.changes.contains_key(id));
         let best =
@@ -403,22 +448,26 @@ impl World {
         if best.is_none() && !self.confirmed.is_empty() && !self.is_reckless {
             return Err(Violation::LostChange);
         }
-        self.restore_a_backup();
-        let restored = self.database.revision;
+        self.restore_a_backup(true);
         (0..self.coordinators.len()).for_each(|at| self.restart_coordinator(at, true));
         let is_one_history = best.as_ref().is_some_and(|best| {
             self.database.epochs.last_commit().is_none_or(|it| best.epochs.have(it))
-                && self
-                    .workers
-                    .iter()
-                    .all(|it| best.epochs.first_unknown(&it.disk.status()).is_none())
+                && own.iter().all(|it| best.epochs.first_unknown(&it.status()).is_none())
         });
         self.recover(0)?;
-        // Only an administrator can choose between two histories, go on without a replica, or tell
-        // from a trial a history that was forced without them. In the last two, that must cost no change.
-        let is_up = |worker| self.workers[self.number_of(worker)].is_up;
-        let may_be_a_trial = best.is_some_and(|it| self.may_be_a_trial(&it, restored));
-        let needs_only_a_word = (may_be_a_trial || !self.database.set.workers().all(is_up))
+        // Only an administrator can choose between two histories, go on without a replica, or tell from
+        // a clone a history that was forced and reached no quorum. In the last two, that must cost no change.
+        let set = &self.database.set;
+        let is_up = |replica: &Replica| {
+            let up = (0..self.workers.len()).filter(|it| self.has_joined(*it));
+            up.map(|it| &self.workers[it]).any(|it| it.disk.id == replica.disk || it.is_new_for(replica, set))
+        };
+        let may_be_a_clone = best.is_some_and(|it| {
+            let forced_at = it.history().forced_at;
+            let took_part = |disk: &Disk| disk.told.is_some_and(|it| it.revision >= forced_at);
+            !it.set.could_hide_a_commit(|id| own.iter().any(|it| it.id == id && took_part(it)))
+        });
+        let needs_only_a_word = (may_be_a_clone || !set.replicas().all(is_up))
             && self.confirmed.iter().all(|id| self.database.changes.contains_key(id));
         match self.coordinators[0].is_proven {
             true => self.note("ended with a proof", ()),

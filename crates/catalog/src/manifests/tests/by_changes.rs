@@ -60,7 +60,7 @@ fn a_coordinator_and_a_replica_catch_up_however_much_they_have_missed() {
                 replica.append(&record.bytes.read(0, u64::MAX).unwrap()).unwrap();
                 head = Some(record.span.mark);
                 let old = old.with_extension(step.to_string());
-                restore(&first, old.to_str().unwrap()).unwrap();
+                restore(&first, old.to_str().unwrap(), Some(&Default::default())).unwrap();
                 let old = Catalog::open(old).unwrap();
                 assert_eq!(parts(&old)[0], [1, 2]);
                 assert!(recover(&old, &replica).unwrap());

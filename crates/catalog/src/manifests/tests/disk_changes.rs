@@ -1,7 +1,5 @@
 //! The disks are read again, and sent to the replicas, only when they have changed.
 
-use pivotwell_replication::{Replica, ReplicaSet};
-
 use super::*;
 use crate::RecordBytes;
 use crate::replica_records::tests::recover;
@@ -35,7 +33,7 @@ fn every_change_of_a_disk_reaches_another_coordinator_and_a_replica() {
             replica.append(&record.bytes.read(0, u64::MAX).unwrap()).unwrap();
             head = Some(record.span.mark);
             let old = folder.path().join(part.to_string());
-            restore(&backup, old.to_str().unwrap()).unwrap();
+            restore(&backup, old.to_str().unwrap(), Some(&Default::default())).unwrap();
             let old = Catalog::open(old).unwrap();
             assert_eq!(workers(&old), "");
             assert!(recover(&old, &replica).unwrap());
@@ -53,9 +51,7 @@ fn every_change_of_a_disk_reaches_another_coordinator_and_a_replica() {
         expect("a! b! c");
         catalog.set_retiring("a", false, &admin).unwrap();
         expect("a b! c");
-        let (set, renamed) = (catalog.replica_set().unwrap(), holder(3, "d"));
-        let next = ReplicaSet { members: vec![Replica::from(&*renamed)], ..ReplicaSet::default() };
-        assert!(catalog.change_replica_set(&set, &next, &[renamed]).unwrap());
+        store.note_disks(&[holder(3, "d")], &[]).unwrap();
         expect("a b! d");
     });
 }
