@@ -138,6 +138,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How does a write keep its order?](write-order.md) | It sorts its strays into files of their own. |
 | [What does a load cost on many workers?](loads-at-scale.md) | It gathers its statistics as it writes, and sorts its strays in two levels. |
 | [How are rows changed?](changing-rows.md) | By deletion vectors in the catalog. |
+| [Which cluster and which replica is a disk?](identity.md) | Random ids say so. A catalog that goes on from a copy takes a new one, and adopts folders only when asked. |
 | [How are rows backed up?](backups.md) | Files are copied as they are, under names that are never used again. A restore is an ordinary write. |
 | [How is a mistake undone?](time-travel.md) | Each commit leaves a row that says how. Small files are not kept, since their rows are found by number. |
 | [Can a user break time travel and the changes of columns?](second-try-of-undoing.md) | No row was lost. Two leaks came from taking columns for the same by their names. |

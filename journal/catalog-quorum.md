@@ -33,7 +33,7 @@ They are pure functions in `crates/replication`, which the coordinator and the s
 
 Smaller choices:
 
-- **Members are names, not disks.** An emptied disk is then refilled without a commit, so a lagging standby that missed only that is not stale.
+- **Members are names, not disks.** An emptied disk is then refilled without a commit, so a lagging standby that missed only that is not stale. [They are disks now](identity.md).
 - **Most of four is three.** Two of four would keep changes going through two failures, but two coordinators on two halves of a split database could then both confirm.
 - **Two workers need both.** With one of two, a single lost disk and the database would take a confirmed change.
 - **The id on the disks is still a revision and a random epoch.** A row for each commit would have to be pruned, and a backup of any age could then not be

@@ -207,9 +207,10 @@ def test_a_disk_does_not_vouch_under_the_name_of_a_replica_that_it_never_was(tmp
             cluster.restart(worker)
         await_workers(cluster, 3)
         assert state_of(cluster, SOON + "SELECT * FROM v") == "57014"
-        for worker in told[1:]:
+        rename(told[0], "other")
+        for worker in told:
             cluster.restart(worker)
-        await_workers(cluster, 5)
+        await_workers(cluster, 6)
         assert run(cluster, RECOVER) == []
         assert run(cluster, "SELECT * FROM v") == [(2,)]
 

@@ -424,6 +424,7 @@ def test_a_retired_worker_holds_nothing_and_a_new_one_takes_its_share(loaded):
 
 def catalog_command(cluster: Cluster, verb: str, *flags) -> None:
     command = [paths.PROGRAM, verb, "--catalog", cluster.catalog, *flags]
+    command += disks.adopting(cluster) if verb == "restore" else []
     subprocess.run(command, check=True)
 
 
@@ -458,7 +459,14 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
     loaded.stop()
     loaded.set_catalog_aside("wrong")
     loaded.put_catalog_back("latest")
+    if catalog == "old":
+        # The adoption has fenced it.
+        catalog_command(loaded, "backup", "--to", tmp_path / "latest.db")
+        loaded.set_catalog_aside("fenced")
+        catalog_command(loaded, "restore", "--from", tmp_path / "latest.db")
     loaded.start()
+    if catalog == "old":
+        run(loaded, "ALTER SYSTEM RECOVER CATALOG")
     check(loaded, times=2)
     check(loaded, "later")
 

@@ -15,3 +15,5 @@ the acceptance means that a replica has followed: an earlier one may just be new
 **Tests.** `test_ops36_…` in `tests/bugs/test_histories.py`, and `ops36_…` in `crates/replication/src/history.rs`.
 
 **Second try,** by an independent test at `366277be`. It found ops40 and ops41, and that this fix had caused ops46.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

@@ -53,3 +53,5 @@ and tentatively if some are unheard.
 **Cost.** After an acceptance, a renaming and the loss of a disk, `RECOVER` may have to be followed by two `ACCEPT`s.
 
 **Test.** `test_ops40_nor_do_copies_of_most_replicas_under_other_names`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

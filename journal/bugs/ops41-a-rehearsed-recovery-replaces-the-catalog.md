@@ -20,3 +20,5 @@ The simulation's last recovery ends with a proof in 75.8% of the seeds, where it
 **Tests.** `test_ops41_…` in `tests/bugs/test_trials.py`, and `ops41_…` in `crates/replication/src/history.rs`.
 
 **Second try.** It found [ops52](ops52-a-rehearsal-replaces-a-cluster-that-moved.md).
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

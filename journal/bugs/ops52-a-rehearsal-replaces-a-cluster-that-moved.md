@@ -11,3 +11,5 @@
 **Cost.** If most of a backup's replicas are put back from copies, and only newer disks have the later history, `RECOVER` refuses until those copies are emptied.
 
 **Tests.** `test_ops52_…` in `tests/bugs/test_trials.py`, and two rows of `ops41_…` in `crates/replication/src/history.rs`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

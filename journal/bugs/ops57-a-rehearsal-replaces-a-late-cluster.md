@@ -14,3 +14,5 @@ that took no part in it, the error says that it may be a trial's, and the next `
 **Cost.** A standby that missed both a doubtful proof and the departure of most replicas cannot be recovered, and a backup must be restored.
 
 **Tests.** `test_ops57_…` in `tests/bugs/test_trials.py`, and a line of `ops41_…` in `crates/replication/src/history.rs`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

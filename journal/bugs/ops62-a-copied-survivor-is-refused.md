@@ -15,3 +15,5 @@ The simulation meets it as `Stuck` at seed 5,202,448, where the two copied repli
 
 **Tests.** `test_ops62_…` in `tests/bugs/test_doubtful_recoveries.py`, of which the recovery beside the given-up worker is expected to fail.
 That once passed, since it had copied the folder within the 20 ms in which a copy looks like its original. The tests of copies now wait for longer.
+
+**Since mended,** by [ids in place of names](../identity.md). The test passes.

@@ -11,3 +11,5 @@
 **Cost.** Each proof reads one more counter.
 
 **Test.** `test_ops63_…` in `tests/bugs/test_doubtful_recoveries.py`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

@@ -11,3 +11,5 @@
 **Cost.** If such a disk is no replica after all, it must be stopped for the recovery.
 
 **Test.** `test_ops64_…` in `tests/bugs/test_doubtful_recoveries.py`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_ops65_…` in `tests/bugs/test_doubtful_recoveries.py`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

@@ -11,3 +11,5 @@ The first coordinator had listed the disks anew before it had told them, so the 
 It was taken out. A fix must keep the old names until the disks have been told, and record a stand-in apart from a disk's name.
 
 **Test.** `test_ops67_…` in `tests/bugs/test_renamed_workers.py`, expected to fail.
+
+**Since mended,** by [ids in place of names](../identity.md). The test passes.

@@ -14,3 +14,5 @@ A first fix asked for more than one such worker. That left a single one unguarde
 **Cost.** To give up a trial beside a backup or a standby takes a second `ACCEPT` after a refused `RECOVER`. `test_ops40_a_trials_worker_…` and `test_ops41_…` now expect that.
 
 **Tests.** `test_ops69_…` in `tests/bugs/test_doubtful_recoveries.py`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

@@ -9,3 +9,5 @@
 **Why it stays.** That attempt failed here too, and was taken out. The fix that ops67 describes would cover both.
 
 **Test.** `test_ops71_…` in `tests/bugs/test_renamed_workers.py`, expected to fail.
+
+**Since mended,** by [ids in place of names](../identity.md). The test passes.

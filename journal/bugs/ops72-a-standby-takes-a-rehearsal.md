@@ -16,3 +16,5 @@ The replicas keep the true history, and a restored backup recovers it.
 **Cost.** Such a cluster's `RECOVER` refuses until its last replica has joined, or an empty worker under that name.
 
 **Tests.** `test_ops72_…` in `tests/bugs/test_doubtful_recoveries.py`, and `ops72_…` in `crates/replication/src/history.rs`.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

@@ -9,3 +9,5 @@
 **Fix and cost.** Those of ops69's second fix: they are no longer counted.
 
 **Test.** `test_ops73_…` in `tests/bugs/test_doubtful_recoveries.py`. Nobody but its fixer has tried to break the fix.
+
+**Since then,** [ids have replaced these rules](../identity.md), and their tests have been merged.

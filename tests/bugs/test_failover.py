@@ -284,6 +284,8 @@ def test_p48_disks_that_are_newer_than_the_standby_can_vouch_for_it(tmp_path):
         cluster.stop()
         postgres.fail_over()
         cluster.start()
+        # It has missed the commits that made them replicas.
+        assert run(cluster, test_recovery.RECOVER) == []
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 

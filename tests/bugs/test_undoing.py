@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.rights.conftest import ann, ben, boss, cluster, log_in, new_analyst
 
 __all__ = ["ann", "ben", "boss", "cluster", "log_in", "new_analyst"]
@@ -55,15 +54,23 @@ def test_nor_does_it_when_the_replacement_is_undone(boss, ann, ben, then, undo):
     assert ben.refusal(f"SELECT note FROM {ann}.t") == DENIED
 
 
-@known_issue("a COPY is bound to the former columns", fails_with="40001|changed during the COPY")
-def test_a_small_copy_outlasts_a_new_column(ann, log_in):
+@pytest.mark.parametrize(
+    ("change", "row"),
+    [
+        ("ADD note TEXT DEFAULT 'new'", (1, "one", "new")),
+        ("RENAME word TO term", (1, "one")),
+        ("ALTER id TYPE BIGINT", (1, "one")),
+        ("DROP id, ADD id INT", ("one", None)),
+    ],
+)
+def test_a_copy_outlasts_a_change_of_columns(ann, log_in, change, row):
     loader = log_in(ann)
-    ann("CREATE TABLE t (id INT)")
+    ann("CREATE TABLE t (id INT NOT NULL, word TEXT)")
     loader("SET statement_timeout = '5s'")
-    with loader.connection.cursor().copy("COPY t (id) FROM STDIN") as copy:
-        ann("ALTER TABLE t ADD note TEXT")
-        copy.write_row([1])
-    assert ann("SELECT * FROM t") == [(1, None)]
+    with loader.connection.cursor().copy("COPY t FROM STDIN") as copy:
+        ann(f"ALTER TABLE t {change}")
+        copy.write_row([1, "one"])
+    assert ann("SELECT * FROM t") == [row]
 
 
 def test_an_update_outlasts_changes_of_other_columns(ann, log_in):

@@ -75,7 +75,7 @@ pub use iceberg::CatalogListing;
 pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
-pub use load::{ChangedFiles, ChosenFiles, ForcedColumns};
+pub use load::{ChangedFiles, ChosenFiles, ForcedColumns, UploadedColumns};
 pub use modification::{Modification, Modifying, Verb};
 pub use options::{Options, extension, switch};
 pub use past::{read_retention, same_columns};

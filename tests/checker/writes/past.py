@@ -24,6 +24,8 @@ from tests.checker.writes.upkeep import Record
 _FURTHEST_SECONDS = 15
 #: A coordinator that has been silent for this long can commit nothing.
 _LATEST_COMMIT_SECONDS = 11
+_CHANGED = f'Another transaction has changed "{TABLE}"'
+_DROPPED = f'relation "{TABLE}" does not exist'
 _ALTERATIONS = [
     "ADD IF NOT EXISTS extra INT DEFAULT 7",
     "DROP IF EXISTS extra",
@@ -110,6 +112,7 @@ def no_needless_failure(record: Record) -> Iterator[str]:
     gaps = list(_gaps(record))
     vacuums = [it for it in record.queries if it.case == "vacuum"]
     alterations = [it for it in record.queries if it.case in ("alter", "cluster")]
+    alterations = [it for it in alterations if not it.refused]
 
     def is_expected(query: Query) -> bool:
         state = query.error and query.error.sqlstate
@@ -120,11 +123,13 @@ def no_needless_failure(record: Record) -> Iterator[str]:
         is_altered = any(
             it.sent_at < query.ended_at and query.sent_at < it.ended_at for it in alterations
         )
-        if state == "40001" and "RESTORE" in query.sql and is_altered:
+        lost = query.error.message if state == "40001" else ""
+        if _CHANGED in lost and "RESTORE" in query.sql and is_altered:
             return True
         meets_a_gap = any(query.sent_at < end and began < query.ended_at for began, end in gaps)
+        misses_it = state == "42P01" or _CHANGED in lost or _DROPPED in lost
         is_idle = query.case == "undrop" and state == "42P01"
-        return is_idle or (state in ("42P01", "40001") and meets_a_gap)
+        return is_idle or (misses_it and meets_a_gap)
 
     others = [query for query in record.queries if not is_expected(query)]
     yield from changes.no_needless_failure(replace(record, queries=others))

@@ -38,7 +38,7 @@ pub enum Task {
     Describe,
     /// `(Vec<Parameter>, Option<SentSchema>)`: its parameters, and the columns of its `RETURNING`.
     DescribeWrite,
-    /// `((i64, u32), SentSchema)`: the version of the table that it loads, and the columns.
+    /// `UploadedColumns`: those that it loads.
     DescribeLoad,
     /// Nothing. Its tables gain the columns of their new files, if its answer would show those.
     LookForColumns,

@@ -11,8 +11,8 @@ use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_catalog::{FullNames, Reads, WholeRead};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
-use pivotwell_sql::tables::Tables;
 use pivotwell_sql::tables::remote::{Dependencies, Listings, SentQuery, TableServer};
+use pivotwell_sql::tables::{Tables, UploadedColumns};
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
@@ -119,9 +119,8 @@ impl Planning {
         .await
     }
 
-    /// The version of the table that it loads, and the columns.
-    pub async fn describe_load(self) -> Result<((i64, u32), SchemaRef)> {
-        self.run(Task::DescribeLoad, |(table, SentSchema(columns)), _| Ok((table, columns))).await
+    pub async fn describe_load(self) -> Result<UploadedColumns> {
+        self.run(Task::DescribeLoad, |columns, _| Ok(columns)).await
     }
 
     pub async fn look_for_columns(self) -> Result<()> {

@@ -17,6 +17,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{Stream, TryStreamExt};
 use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, TextPart};
+use pivotwell_sql::tables::UploadedColumns;
 
 pub use self::cutter::{PART_BYTES, RecordCutter};
 pub use self::text_rows::TextRows;
@@ -42,8 +43,7 @@ pub struct Part {
 pub struct Upload {
     statement: Statement,
     load: Load,
-    table: (i64, u32),
-    sent: Option<SentSchema>,
+    target: UploadedColumns,
     /// Those that each row has.
     pub columns: SchemaRef,
     /// How the parts are spelled.
@@ -55,8 +55,9 @@ pub struct Upload {
 impl Upload {
     /// The parts are [`TextRows`] of Arrow's values, in these types. Each is converted from its own type to
     /// its column's, as a parameter is.
-    pub fn sent_as(self, columns: SchemaRef) -> Self {
-        Self { sent: Some(SentSchema(columns)), ..self }
+    pub fn sent_as(mut self, columns: SchemaRef) -> Self {
+        self.target.sent = Some(SentSchema(columns));
+        self
     }
 }
 
@@ -108,9 +109,10 @@ impl Session {
         }
         self.describe(statement, Vec::new()).await?;
         let describing = self.context().request(statement, Vec::new()).describe_load();
-        let (table, columns) = self.interrupt.guard(describing).await?;
+        let target = self.interrupt.guard(describing).await?;
+        let columns = target.declared.0.clone();
         let (statement, load, csv) = (statement.clone(), Load::clone(load), csv.clone());
-        Ok(Upload { statement, load, table, sent: None, columns, csv, is_binary })
+        Ok(Upload { statement, load, target, columns, csv, is_binary })
     }
 
     /// Loads all `parts`, and returns the number of rows, with any notice. `is_last` is as for [`Self::execute`].
@@ -157,11 +159,7 @@ impl Session {
         is_last: bool,
     ) -> Result<Loaded> {
         let mut statement = upload.statement.clone();
-        let source = LoadSource::Round {
-            table: upload.table,
-            sent: upload.sent.clone(),
-            files: round.files,
-        };
+        let source = LoadSource::Round { columns: upload.target.clone(), files: round.files };
         let mut load = Load { source, ..upload.load.clone() };
         load.rejects.iter_mut().for_each(|it| it.earlier = before.rejected);
         statement.command = Command::Load(Box::new(load));

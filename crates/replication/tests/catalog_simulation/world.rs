@@ -460,7 +460,8 @@ impl World {
         let set = &self.database.set;
         let is_up = |replica: &Replica| {
             let up = (0..self.workers.len()).filter(|it| self.has_joined(*it));
-            up.map(|it| &self.workers[it]).any(|it| it.disk.id == replica.disk || it.is_new_for(replica, set))
+            up.map(|it| &self.workers[it])
+                .any(|it| it.disk.id == replica.disk || it.is_new_for(replica, set))
         };
         let may_be_a_clone = best.is_some_and(|it| {
             let forced_at = it.history().forced_at;

@@ -1,6 +1,7 @@
 //! `COPY table FROM`: an insertion, whose rows come from an external table that has no name.
 
 mod chosen;
+mod uploaded;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use pivotwell_runtime::numerics::plain_numeric;
 use serde::{Deserialize, Serialize};
 
 pub use self::chosen::{ChangedFiles, ChosenFiles};
+pub use self::uploaded::UploadedColumns;
 use super::csv::has_text;
 use super::listing::Lister;
 use super::remote::RemoteTables;
@@ -39,7 +41,7 @@ pub struct ForcedColumns {
 impl RemoteTables {
     /// The plan of the rows for an `insertion`, as written. The files' columns are those that it fills: by name
     /// in Parquet, and in CSV by position unless the files' headers differ. With no `location`, they are
-    /// the files that the client has uploaded, which may be the text of values that were `sent` in other types.
+    /// the files that the client has `uploaded`.
     ///
     /// If the format asks for a [report](BadRows::Report), the plan has the columns of that instead.
     pub fn load(
@@ -47,26 +49,34 @@ impl RemoteTables {
         insertion: &Insertion,
         forced: &ForcedColumns,
         location: Option<&str>,
-        sent: Option<&Schema>,
+        uploaded: Option<&UploadedColumns>,
         mut format: Format,
         zone: &Zone,
     ) -> Result<(SessionState, LogicalPlan)> {
-        let (table, columns) = (&insertion.table.definition, insertion.columns());
+        let table = &insertion.table.definition;
+        let (columns, positions) = match uploaded {
+            Some(it) => (it.declared.0.clone(), it.positions(&insertion.layout)),
+            None => (insertion.columns(), insertion.positions.iter().copied().map(Some).collect()),
+        };
         let mut schema = as_written(&columns, matches!(format, Format::Csv(_)), zone.is_utc());
         if let Format::Csv(csv) = &mut format {
             (csv.time_zone, csv.day_first) = (zone.name().into(), zone.day_first);
-            schema = with_rules(&schema, insertion, forced)?;
-            if let Some(sent) = sent {
-                schema = as_sent(&schema, sent);
+            schema = with_rules(&schema, insertion, &positions, forced)?;
+            if let Some(sent) = uploaded.and_then(|it| it.sent.as_ref()) {
+                schema = as_sent(&schema, &sent.0);
             }
         }
         let (name, is_uploaded) = (format!("the files for {}", table.name), location.is_none());
         let location = location.unwrap_or_default().into();
         let files = TableDefinition { name, location, schema, declared: true, format };
-        let report = is_report(&files).then(|| report_columns().map(|it| ident(it.name())));
+        let kept = columns.fields().iter().zip(&positions).filter(|(_, at)| at.is_some());
+        let wanted: Option<Vec<_>> = match is_report(&files) {
+            true => Some(report_columns().map(|it| ident(it.name())).into()),
+            false => positions.contains(&None).then(|| kept.map(|it| ident(it.0.name())).collect()),
+        };
         let files = self.pin_files(files, is_uploaded)?;
         let plan = LogicalPlanBuilder::scan("files", provider_as_source(files), None)
-            .and_then(|all| report.into_iter().try_fold(all, LogicalPlanBuilder::project)?.build());
+            .and_then(|all| wanted.into_iter().try_fold(all, LogicalPlanBuilder::project)?.build());
         Ok((self.state_without_tables()?, plan.map_err(to_error)?))
     }
 }
@@ -115,7 +125,12 @@ impl Tables {
 
 /// Gives the columns of CSV their rules. The insertion checks `NOT NULL` and lengths too, but only the reader
 /// can name the line.
-fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Result<Arc<Schema>> {
+fn with_rules(
+    schema: &Schema,
+    into: &Insertion,
+    positions: &[Option<usize>],
+    forced: &ForcedColumns,
+) -> Result<Arc<Schema>> {
     for (option, names) in [("FORCE_NULL", &forced.null), ("FORCE_NOT_NULL", &forced.not_null)] {
         if let Some(name) = names.iter().find(|it| *it != "*" && schema.fields().find(it).is_none())
         {
@@ -123,8 +138,8 @@ fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Resu
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
     }
-    let fields = schema.fields().iter().map(|field| {
-        let at = into.table.definition.schema.index_of(field.name()).map_err(Error::internal)?;
+    let fields = schema.fields().iter().zip(positions).map(|(field, at)| {
+        let Some(at) = *at else { return Field::clone(field) };
         let is_among = |names: &[String]| names.iter().any(|it| it == "*" || it == field.name());
         let length = into.layout.constraints.lengths.get(at).copied().flatten();
         let rules = Rules {
@@ -135,9 +150,9 @@ fn with_rules(schema: &Schema, into: &Insertion, forced: &ForcedColumns) -> Resu
             forces_not_null: is_among(&forced.not_null),
             ..Rules::default()
         };
-        Ok(rules.on(field))
+        rules.on(field)
     });
-    Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
+    Ok(Arc::new(Schema::new(fields.collect::<Vec<_>>())))
 }
 
 /// Reads each value in the type that it was `sent` in, so that the insertion converts it as it does a parameter.

@@ -7,14 +7,16 @@ use datafusion::logical_expr::{LogicalPlan, Projection, lit};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
-use pivotwell_catalog::encoding::{SentBatch, SentSchema};
+use pivotwell_catalog::encoding::SentBatch;
 use pivotwell_catalog::{QualifiedName, conflict};
 use pivotwell_dialect::{
     TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
 };
 use pivotwell_protocol::{BadRows, Error, Format, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
-use pivotwell_sql::tables::{Creation, Insertion, Modification, Source, written_name};
+use pivotwell_sql::tables::{
+    Creation, Insertion, Modification, Source, UploadedColumns, written_name,
+};
 
 use super::{Planned, Request};
 use crate::session::commands::load::REJECT_COLUMNS;
@@ -85,34 +87,27 @@ impl Request {
         }
     }
 
-    /// The version of the table that a `COPY` loads, and the columns that it fills.
-    pub fn describe_load(&self) -> Result<((i64, u32), SentSchema)> {
+    /// The columns that a `COPY` fills.
+    pub fn describe_load(&self) -> Result<UploadedColumns> {
         let Command::Load(load) = &self.statement.command else {
             return Err(Error::internal("a statement loads no table"));
         };
         let into =
             self.host.tables.insertion_into(&load.table, &load.columns, &self.principal()?)?;
-        Ok((into.table.version(), SentSchema(into.columns())))
+        Ok(UploadedColumns::of(&into))
     }
 
     async fn plan_load(
         &mut self,
         Load { table, columns, forced, source, format, rejects, .. }: &Load,
     ) -> Result<SentWrite> {
-        let insertion = self.host.tables.insertion_into(table, columns, &self.principal()?)?;
-        let (location, sent) = match source {
-            LoadSource::Location(location) => (Some(location.as_str()), None),
-            LoadSource::Round { table, sent, .. } if *table == insertion.table.version() => {
-                (None, sent.as_ref().map(|it| &*it.0))
+        let (tables, who) = (&self.host.tables, self.principal()?);
+        let (insertion, location, uploaded) = match source {
+            LoadSource::Location(location) => {
+                (tables.insertion_into(table, columns, &who)?, Some(location.as_str()), None)
             }
-            // This is no `conflict`, since each retry would bring the same rows for the former columns.
-            LoadSource::Round { .. } => {
-                let message = format!(
-                    "table \"{}\" was changed during the COPY",
-                    insertion.table.definition.name
-                );
-                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
-                    .with_hint("Nothing was loaded. Run the COPY again."));
+            LoadSource::Round { columns, .. } => {
+                (tables.insertion_of_upload(table, columns, &who)?, None, Some(columns))
             }
             LoadSource::Client { .. } => {
                 return Err(Error::unsupported("COPY FROM STDIN through this client").with_hint(
@@ -122,7 +117,7 @@ impl Request {
         };
         let zone = self.viewer.variables.time_zone();
         let (mut state, files) =
-            self.host.tables.load(&insertion, forced, location, sent, format.clone(), &zone)?;
+            self.host.tables.load(&insertion, forced, location, uploaded, format.clone(), &zone)?;
         pivotwell_dialect::set_time_zone(&mut state, zone);
         let insertion = match (rejects, format) {
             (Some(rejects), Format::Csv(csv)) if csv.bad_rows == BadRows::Report => {

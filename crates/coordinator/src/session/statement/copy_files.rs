@@ -6,11 +6,12 @@ use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::folded;
 use pivotwell_formats::csv::has_single_bytes;
 use pivotwell_protocol::{Csv, Error, File, Format, JsonLines, Result, SqlState};
-use pivotwell_sql::tables::{ChangedFiles, ChosenFiles, ForcedColumns, Options, extension, switch};
+use pivotwell_sql::tables::{
+    ChangedFiles, ChosenFiles, ForcedColumns, Options, UploadedColumns, extension, switch,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Command;
@@ -64,11 +65,9 @@ pub enum LoadSource {
     Location(String),
     /// `STDIN`. Binary rows are loaded as the text format.
     Client { is_binary: bool },
-    /// Some of what such a client has sent, for the table with this id. See [`super::upload`].
+    /// Some of what such a client has sent. See [`super::upload`].
     Round {
-        table: (i64, u32),
-        /// The types that the values had, if the client sent Arrow.
-        sent: Option<SentSchema>,
+        columns: UploadedColumns,
         /// Planning does not read them, so they stay with the coordinator.
         #[serde(skip)]
         files: Vec<File>,

@@ -1,0 +1,44 @@
+# Identity is never guessed
+
+## The problem
+
+A restored backup kept the cluster's id, and a replica was a worker's name. So the folders of a backup's trial were the cluster's own, as far as any
+node could see, and `RECOVER` guessed from names, disk ids and signs of copying which history was real. Each fix bred the next: ops36, 40, 41, 52, 57,
+62, 64, 67, 71 and 72 are one question. Four of them were still expected failures.
+
+## The decision
+
+1. **Whatever goes on apart from the cluster has another id.** `restore` draws one. So does a catalog that is proven as a copy, or accepted without a proof,
+   since people also try backups by copying files. The folders take the new id before they are told of any commit, and then refuse the old catalog.
+2. **A replica is a disk's random id.** Its name is kept for messages, and for one rule: a new disk under an absent replica's name says that the old disk is gone.
+
+Gone are `Witness`, `Standing`, tentative and stepwise recoveries, the verdict `Disowned`, stand-ins for former names, and the revision at which a folder was copied.
+One rule of theirs stays, for clones: a forced history is refused if the disks at hand show that it had no quorum.
+
+| Choice | Why not the other way |
+|---|---|
+| An old backup needs `--adopt ID` once the cluster has a later id. | It could adopt any descendant of its own id. But a rehearsal on copies is such a descendant, and only an administrator knows which is real. |
+| A copied catalog takes its id when it is proven, not when it is opened. | A stale copy that is started by mistake would fence the real catalog. |
+| An adoption rewrites a folder as it joins. | Until then, an old coordinator that still runs would confirm commits during the replay. |
+| A failover keeps the id. | Each would outdate all backups. A standby that is tried out needs `ACCEPT`, which draws one. |
+| The cluster's first id never changes. | It names the cluster in backups, exports and the oldest replicas' key. |
+| An emptied disk is replaced by an ordinary change of the set, and by force only where that has no quorum. | With one or two workers, an emptied disk would otherwise need an administrator. |
+
+An earlier version's set has only names. The migration takes the disk that is listed under each. Where there are several or none, the member has a small
+number for an id, and the disk with its name speaks for it until the set next changes.
+
+## What the simulation found
+
+It now has disk ids, cluster ids, adoptions with and without the later ids, and copies by hand. 60,000 seeds pass. With the trial's id set to the cluster's, 4 of 10,000 give an old answer.
+
+- **Any disk under a replica's name counted as its successor.** After two workers swapped names, a replica that was only away counted as heard, and a stale catalog was proven.
+  Now a successor must have been first told under that name.
+- **A new disk under the name of a replica that lives on elsewhere** can still help to prove a stale catalog. That is the price of letting emptied disks rejoin unaided, and the
+  simulation counts it as damage to that replica.
+
+## What is left
+
+Snapshots of all machines keep every id, and a start from them looks like a start after a loss of power. A new id at each such start would outdate every backup
+at each outage. So if the clone's workers replace most replicas, a recovery takes the clone's changes: the same steps are a rollback of the catalog and a minority, which it must mend.
+
+A cluster whose only replica has lost `tables/disk` needs `ACCEPT CATALOG`, which gives nothing up. It used to be known by its name.
