@@ -31,6 +31,20 @@ The backup starts over under a new name.
 Restored files are sorted by their former first holder and their stripe, and cut into parts of equal size. Matching files of two tables thus stay on one disk, whatever
 the number of disks. Placing by the stripe alone was rejected: its prefix is truncated, so a file that begins at a disk's boundary falls to the disk before.
 
+## Measurements
+
+`python -m benchmarks.undoing backups --rows 100000000`, once, on a release build of `5fe21e6b`: 4 workers of 3 cores, 32 files of 1,466 MiB in all.
+All nodes share one virtual disk, and the files that are read are in its cache. The plain copies are synced too. S3 has not been timed.
+
+| | Time | Plain copies | Share of their rate |
+|---|---|---|---|
+| Backing up | 0.64 s | 0.55 s | 87% |
+| Restoring two copies on 3 workers | 1.54 s | 1.10 s | 72% |
+| Verifying | 0.27 s | | |
+| Backing up again, with no change | 0.06 s | | |
+
+With `altering`, on a billion rows beside four clients that insert, the four kinds of `ALTER` took 12 to 15 ms at the median of 20, and 24 ms at worst. No insert failed.
+
 ## Limits
 
 - A restore that loses both copies of a new file before repair has run starts over from its beginning.

@@ -559,12 +559,10 @@ def test_p48_a_new_disk_stands_for_the_old_one_only_once_it_has_spoken(tmp_path)
     with started(tmp_path, catalog="sqlite", environment=environment) as cluster:
         run(cluster, "CREATE VIEW v AS SELECT 1")
         snapshot(cluster, tmp_path / "old.db")
-        kill_all(cluster)
-        cluster.stop()
         for worker in cluster.workers:
-            shutil.rmtree(worker.dir)
-        cluster.start()
-        run(cluster, ACCEPT)
+            worker.kill()
+        for worker in cluster.workers:
+            cluster.restart(worker, empty_disk=True)
         run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
         cluster.coordinator.kill()
         for log in cluster.folder.glob("catalog.db-*"):

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import hashlib
+import itertools
 import shutil
 import sqlite3
 import subprocess
@@ -11,7 +12,7 @@ import time
 import psycopg
 import pytest
 
-from harness import paths
+from harness import disks, paths
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from tests.bugs import known_issue, test_failover, test_operators
@@ -156,6 +157,9 @@ def test_p50_a_file_that_is_put_back_by_hand_gives_out_no_id_again(tmp_path):
             cluster.stop()
             cluster.set_catalog_aside(name)
             shutil.copy(old, cluster.catalog)
+            # They would refuse the second copy, since the first has given them a new id.
+            for worker, file in itertools.product(cluster.workers, disks.CLUSTER_FILES):
+                (worker.dir / file).unlink()
             cluster.start()
             given.append(next_query_id(cluster))
         assert given[0] < given[1]
