@@ -200,7 +200,11 @@ def test_s39_a_failover_that_loses_only_repairs_costs_no_later_row(tmp_path):
         run(cluster, f"CREATE TABLE t (n INT); {insert.format(0)}")
         postgres.lag()
         for worker in cluster.workers[:1] * 3:
-            cluster.restart(worker, empty_disk=True)
+            # A new disk would become a replica, which takes a commit.
+            worker.kill()
+            for copy in disks.copies_on(worker):
+                copy.unlink()
+            cluster.restart(worker)
             wait_until(lambda worker=worker: disks.copies_on(worker), "a repair")
             disks.wait_until_whole(cluster)
         await_service(cluster, asleep)

@@ -97,6 +97,19 @@ def differences(cluster: Cluster, version: str, answers: list) -> dict:
     return found
 
 
+def test_replicas_that_were_names_of_several_disks_still_prove_and_confirm(tmp_path):
+    unpack("18898b89", tmp_path)
+    with contextlib.closing(sqlite3.connect(tmp_path / "cluster/catalog.db")) as catalog, catalog:
+        catalog.execute("INSERT INTO disks SELECT -id, name, address, retiring, changed FROM disks")
+    with cluster_in(tmp_path, catalog="sqlite") as cluster:
+        assert "error" not in ask(cluster, "root", "CREATE VIEW after_it AS SELECT 1")
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
+            recorded = {
+                it % 2**64 for (it,) in catalog.execute("SELECT disk FROM catalog_replicas")
+            }
+        assert recorded == {int((it.dir / "tables/disk").read_text(), 16) for it in cluster.workers}
+
+
 @on_each_catalog
 @pytest.mark.parametrize("version", VERSIONS)
 def test_a_cluster_opens_with_all_that_it_had(tmp_path, version, catalog):

@@ -84,7 +84,8 @@ impl Session {
         let LoadSource::Location(location) = load.source.clone() else { return Ok(None) };
         let context = self.context();
         let describing = context.request(statement, Vec::new()).describe_load();
-        let ((table, _), columns) = self.interrupt.guard(describing).await?;
+        let target = self.interrupt.guard(describing).await?;
+        let (table, columns) = (target.table, target.declared.0);
         let Some(changed) = load.new_files else { return Ok(Some((table, Arc::default()))) };
         let (tables, format) = (self.tables().clone(), load.format.clone());
         let listing =

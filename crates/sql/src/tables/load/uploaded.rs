@@ -12,7 +12,7 @@ use crate::tables::remote::RemoteTables;
 /// As they were when the client was asked for its rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UploadedColumns {
-    table: i64,
+    pub table: i64,
     ids: Vec<FieldId>,
     pub declared: SentSchema,
     /// The types that the values had, if the client sent Arrow.
