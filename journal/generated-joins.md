@@ -22,3 +22,15 @@ The worst had two causes.
 
 It runs only where some join is expected to make a million rows and twice its largest input, and must halve the cost of the best plain order. Keys that repeat on both sides are sampled for it,
 even under true statistics, since no statistic says whether the same values are frequent in both.
+
+## Measured
+
+Processor time on three workers of two slots, under `too_small` and `too_large`. Each is one run of a partly optimised build, on an overloaded machine. A time under 0.1 s counts as 0.1. All answers were right.
+
+| Joins | Regret, mean and worst | Over hand | Growth from 1 to 4 million rows |
+|---|---|---|---|
+| Seed 1, 44 joins, before, 2 million rows | 1.16, 12.03 | 1.34, 14.41 | not run |
+| The same, after, 4 million rows. The work was tuned to these. | 1.05, 1.37 | 1.13, 1.93 | not run |
+| Seed 7, 16 joins of up to 16 tables, not tuned to | 1.05, 1.33 | 1.07, 1.57 | 1.09, 1.57 |
+
+Nine of seed 7's joins stay under 0.1 s, and its growth is overstated where the small size does. Drawing all 44 of that seed did not end in eight minutes.

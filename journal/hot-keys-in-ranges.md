@@ -26,3 +26,16 @@ A lookup whose sides had been swapped could not be split at all. Its hot buckets
 A partial aggregate or a top-N rests when fewer than four rows in ten would go. A key with a fifth of the rows then reaches one task whole. So a bucket that would keep the last stage waiting
 takes the first step once more, where it lies: there the key has nearly all rows, and the step pays. Freight 28 was suspected of this in the rehearsal, wrongly. Its large customers have half of the rows,
 so its top-N never rests. The stand-ins had no top-N.
+
+## Measured
+
+`python -m benchmarks.hard_shapes hot_key --scale 4 --slots 1 --memory 192MiB`, with a partly optimised build, on one machine with a load of 200 to 300. **More workers still mean more work.**
+
+| Workers | Processor seconds | Of the control |
+|---|---|---|
+| 6 | 5.2 | 2.2 |
+| 48 | 19.0, and 39.6 in a second trial | 4.2 and 3.4 |
+| 160 | stopped after 60 s | not reached |
+
+The stages of a profiled run on 48 workers took only 6 processor seconds in all, so runs differ widely. That run split 29 buckets, and then logged `change_algorithm` for 440 slices that were set to test every pair.
+A slow run was not profiled. The suspect is that this pivot comes late. At scale 10 on four workers of three slots, the scene takes 1.85 times its control.
