@@ -34,8 +34,8 @@ so its top-N never rests. The stand-ins had no top-N.
 | Workers | Processor seconds | Of the control |
 |---|---|---|
 | 6 | 5.2 | 2.2 |
-| 48 | 19.0, and 39.6 in a second trial | 4.2 and 3.4 |
+| 48 | 19.0; and 39.6, 14.6 and 11.4 in single runs | 4.2 and 3.4 |
 | 160 | stopped after 60 s | not reached |
 
-The stages of a profiled run on 48 workers took only 6 processor seconds in all, so runs differ widely. That run split 29 buckets, and then logged `change_algorithm` for 440 slices that were set to test every pair.
-A slow run was not profiled. The suspect is that this pivot comes late. At scale 10 on four workers of three slots, the scene takes 1.85 times its control.
+Runs differ widely, and no slow one was profiled. In the last two, the stages account for about 4.5 processor seconds, and the query's own record for 9 to 10. The ranges take 1.4 of those, with their sorts.
+The warm buckets, which are cut in 270 to 440 slices, take 2.1. Where the rest goes is not known. At scale 10 on four workers of three slots, the scene takes 1.85 times its control.
