@@ -8,6 +8,9 @@ use crate::event::Action;
 use crate::shares::Shares;
 use crate::workers::{Liveness, Workers};
 
+const QUERIES_OF_A_CROWD: usize = 16;
+const MOST_CROWDING: usize = 8;
+
 pub struct Context<'a> {
     pub now: Duration,
     /// See [`Limits::reboot_wait`](crate::Limits::reboot_wait).
@@ -23,6 +26,12 @@ impl Context<'_> {
         if self.workers.get(worker).is_some() {
             self.actions.push(Action::Send { worker, order });
         }
+    }
+
+    /// By this factor, a query looks less often for ways to end a stage evenly. Each look costs the one
+    /// thread as much among many queries as alone, and there the others use the slots that it leaves free.
+    pub fn crowding(&self) -> u32 {
+        (self.shares.count() / QUERIES_OF_A_CROWD).clamp(1, MOST_CROWDING) as u32
     }
 
     /// A worker that has left is neither active nor silent.

@@ -1,11 +1,12 @@
 //! The state machine over all queries: it routes events, admits queries and shares out the slots.
 
 mod forecasts;
+mod line;
 mod room;
 mod scratch;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use pivotwell_protocol::{
 };
 
 use self::forecasts::Forecasts;
+use self::line::Line;
 use self::scratch::ScratchSpace;
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::context::Context;
@@ -44,8 +46,7 @@ pub struct Scheduler {
     workers: Workers,
     /// Every query that has not ended, admitted or queued.
     running: BTreeMap<QueryId, QueryExecution>,
-    /// The queries that have a slice to start.
-    wanting: BTreeSet<QueryId>,
+    wanting: Line,
     /// The queries that have put reports off while their planners were away. Each step lets the first catch up.
     behind: VecDeque<QueryId>,
     admission: Admission,
@@ -589,12 +590,10 @@ impl Scheduler {
     fn admit_and_place(&mut self, actions: &mut Vec<Action>, mut offers: usize) {
         self.admit(actions);
         let slots = self.workers.slots();
-        let rank = |&query: &QueryId| Reverse(self.shares.rank(query, slots));
-        let mut order: BinaryHeap<_> = self.wanting.iter().map(rank).collect();
-        let mut users = self.wanting.iter().map(|&query| self.shares.user(query));
+        let mut order = self.wanting.order(self.now, |query| self.shares.rank(query, slots));
+        let mut users = order.iter().map(|&Reverse((_, query))| self.shares.user(query));
         let several_users = users.next().is_some_and(|first| users.any(|user| user != first));
-        let extras = self.wanting.iter().filter_map(|query| self.running.get(query));
-        let most_extra = extras.map(QueryExecution::most_beside_slots).max().unwrap_or(1);
+        let most_extra = self.wanting.most_beside_slots();
         while offers > 0
             && !self.is_out_of_effort()
             && let Some(Reverse(own)) = order.pop()
@@ -614,6 +613,7 @@ impl Scheduler {
                             && (worker.sole_user(&self.shares).is_some()
                                 || worker.is_jammed_for(own.1, &self.shares))
                 };
+                offers = offers.saturating_sub(Placing::OFFER / 4);
                 match considered().any(keeps_a_place) {
                     true => continue,
                     false => break,
@@ -669,13 +669,13 @@ impl Scheduler {
             }
             self.shares.revise(query, execution.need(&self.workers));
             match execution.wants_slots() {
-                true => self.wanting.insert(query),
-                false => self.wanting.remove(&query),
-            };
+                true => self.wanting.enter(query, execution.most_beside_slots()),
+                false => self.wanting.leave(query),
+            }
         } else if let Some(execution) = self.running.remove(&query) {
             let used = execution.slot_time_used();
             execution.close(&mut cx);
-            self.wanting.remove(&query);
+            self.wanting.leave(query);
             self.admission.remove(query);
             self.shares.close(query, used);
             self.forecasts.note_end(query, used);

@@ -39,6 +39,8 @@ pub struct Column {
     pub span: Span,
     /// Equal values lie side by side.
     pub is_ordered: bool,
+    /// Nothing is known of its values. They are taken to be few, unless it is the key of a join.
+    pub is_computed: bool,
     /// The hashes of frequent values, each with its share of the rows.
     pub hot: Arc<[(u64, f64)]>,
 }
@@ -47,7 +49,14 @@ impl Default for Column {
     fn default() -> Self {
         let (span, hot) = (Span::ALL, Arc::default());
         let (distinct, table_rows, null_share, width) = (100.0, 100.0, 0.0, 8.0);
-        Self { distinct, table_rows, null_share, width, span, is_ordered: false, hot }
+        let (is_ordered, is_computed) = (false, false);
+        Self { distinct, table_rows, null_share, width, span, is_ordered, is_computed, hot }
+    }
+}
+
+impl Column {
+    fn keys(&self) -> f64 {
+        if self.is_computed { self.table_rows } else { self.distinct }
     }
 }
 
@@ -56,27 +65,33 @@ impl Flow {
         self.columns.get(&id).cloned().unwrap_or_default()
     }
 
-    /// How many different values these columns can have together.
-    fn distinct(&self, keys: impl IntoIterator<Item = ColumnId>) -> f64 {
+    pub fn computed_column(&self) -> Column {
+        let rows = self.columns.values().map(|it| it.table_rows).fold(100.0, f64::max);
+        Column { table_rows: rows, is_computed: true, ..Column::default() }
+    }
+
+    /// How many different values these columns can have together, if each has that `count`.
+    fn distinct(&self, keys: impl IntoIterator<Item = ColumnId>, count: fn(&Column) -> f64) -> f64 {
         let columns = keys.into_iter().map(|it| self.column(it));
-        let each = columns.map(|it| (it.distinct, it.table_rows));
+        let each = columns.map(|it| (count(&it), it.table_rows));
         let (product, rows) = each.fold((1.0, 1.0), |all, it| (all.0 * it.0, it.1.max(all.1)));
         f64::min(product, rows).max(1.0)
     }
 
     /// Keeps the rows whose `column` is among the values of `key` in all the rows of `side`.
     pub fn keep_keys_of(&mut self, column: ColumnId, side: &Self, key: ColumnId) {
-        let keys = side.distinct([key]).min(side.rows);
-        if let Some(own) = self.columns.get_mut(&column).filter(|own| own.distinct > keys) {
-            self.rows *= keys / own.distinct;
-            own.distinct = keys.max(1.0);
+        let keys = side.distinct([key], Column::keys).min(side.rows);
+        if let Some(own) = self.columns.get_mut(&column).filter(|own| own.keys() > keys) {
+            self.rows *= keys / own.keys();
+            (own.distinct, own.is_computed) = (keys.max(1.0), false);
         }
     }
 
     /// `build` is the whole side, of which this task has `own_build` rows. Returns how many of those match.
     pub fn join(&mut self, join: &Join, build: &Self, own_build: f64) -> f64 {
-        let probe_keys = self.distinct(join.keys.iter().map(|it| it.probe));
-        let build_keys = build.distinct(join.keys.iter().map(|it| it.build)).min(build.rows);
+        let probe_keys = self.distinct(join.keys.iter().map(|it| it.probe), Column::keys);
+        let build_keys =
+            build.distinct(join.keys.iter().map(|it| it.build), Column::keys).min(build.rows);
         let passing = if join.residual.is_empty() { 1.0 } else { USUAL_SELECTIVITY };
         let matches = (passing * build.rows / probe_keys.max(build_keys)).min(MOST_MATCHES);
         let (probed, pairs) = (self.rows, self.rows * matches);
@@ -102,7 +117,11 @@ impl Flow {
                 .or_insert_with(|| Column { is_ordered: false, ..column.clone() });
         }
         if let ([key], JoinKind::Inner) = (&join.keys[..], join.kind) {
-            let both = Column { distinct: probe_keys.min(build_keys), ..self.column(key.probe) };
+            let both = Column {
+                distinct: probe_keys.min(build_keys),
+                is_computed: false,
+                ..self.column(key.probe)
+            };
             self.columns.extend([(key.probe, both.clone()), (key.build, both)]);
         }
         marked
@@ -111,7 +130,7 @@ impl Flow {
     /// The task has this `share` of all groups.
     pub fn group(&mut self, aggregate: &Aggregate, share: f64) {
         let keys = || aggregate.keys.iter().copied();
-        let groups = self.distinct(keys()) * share;
+        let groups = self.distinct(keys(), |it| it.distinct) * share;
         let ordered = keys().map(|it| self.column(it)).filter(|it| it.is_ordered);
         let in_order =
             ordered.map(|it| self.rows * groups / it.table_rows).fold(f64::MAX, f64::min);
@@ -140,11 +159,11 @@ impl Flow {
         };
         let counted = |(hash, share)| (hash, size(share).rows);
         let sketches = sink.sketch.iter().map(|&column| {
-            let Column { distinct, null_share, span, .. } = self.column(column);
+            let own @ Column { null_share, span, .. } = self.column(column);
             Sketch {
                 column,
                 nulls: size(null_share).rows,
-                distinct: sketch(column, rows.0 as f64, distinct),
+                distinct: sketch(column, rows.0 as f64, own.keys()),
                 span: if rows.0 == 0 { Span::NONE } else { span },
                 heavy: frequent(column, HEAVY_SHARE).map(counted).collect(),
             }

@@ -287,7 +287,7 @@ impl Pretending<'_> {
             Operator::Project(columns) => {
                 let column = |value| match value {
                     Value::Column(from) => flow.column(from),
-                    _ => Column::default(),
+                    _ => flow.computed_column(),
                 };
                 flow.columns = columns.iter().map(|&(id, value)| (id, column(value))).collect();
             }
@@ -413,6 +413,7 @@ fn columns_of(scan: &Scan, table: &FullTable, way: &Range<f64>) -> Flow {
             width: full.width,
             span: full.span(way),
             is_ordered: full.is_ordered(),
+            is_computed: false,
             hot: full.hot_in(way).map(|it| (it.hash, it.share)).collect(),
         };
         (id, column)

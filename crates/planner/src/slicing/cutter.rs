@@ -254,7 +254,7 @@ impl Cutter {
         // The first slices of a long scan are its sample, so each is a window of its own.
         let is_sample = self.limits.is_some() && self.windows < SLICES_TO_EXTRAPOLATE;
         let groups = self.groups.len().min(SLICES_A_GROUP * self.groups_in_last_window);
-        let slices = if is_sample { 1 } else { groups.max(1) };
+        let slices = if is_sample { 1 } else { groups.max(self.sizing.fewest_in_a_window()) };
         let rows = rows_a_slice * slices as f64 / self.share_kept();
         // A run may have less than a slice for each disk. Several runs together have fewer slices.
         while self.limits.is_some()
@@ -356,7 +356,7 @@ impl Cutter {
             self.groups_in_last_window = window.units.len();
         }
         let homes = window.units.into_values().flat_map(|units| match window.is_by_homes {
-            true => by_home(units, window.rows_a_slice),
+            true => by_home(units, window.rows_a_slice * self.sizing.stretch),
             false => vec![units],
         });
         let packed = homes.flat_map(|units| {

@@ -25,6 +25,9 @@ const LAST_WAVES: f64 = 2.0;
 /// The rows so far may have been unlike the rest. So slices stay within these factors of the plan.
 const MOST_GROWTH: f64 = 32.0;
 const MOST_SHRINKING: f64 = 4.0;
+const STRETCH_OF_WIDE_WINDOWS: f64 = 2.0;
+/// One event packs all of a window's slices.
+const WIDEST_WINDOW: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Sizing {
@@ -80,6 +83,13 @@ impl Sizing {
     pub fn of(self, rows: f64, seconds: f64) -> Self {
         let fewest = self.slots.unwrap_or(rows).max(seconds / LONGEST_SLICE);
         Self { longest_rows: rows / fewest, ..self }
+    }
+
+    /// For how many slices a window should have rows at least. Unless it goes round the whole ring, each
+    /// disk has only a short run of rows in it, however long its slice may be.
+    pub fn fewest_in_a_window(&self) -> usize {
+        let slots = self.slots.filter(|_| self.stretch >= STRETCH_OF_WIDE_WINDOWS);
+        slots.map_or(1, |slots| (slots as usize).min(WIDEST_WINDOW))
     }
 
     pub fn observe(&mut self, rows_read: u64, busy: Duration) {

@@ -142,7 +142,7 @@ impl QueryExecution {
         let agenda = &mut *index.agenda.borrow_mut();
         agenda.catch_up(cx.workers, index.relayed.iter().map(|&id| (id, self.ledger.written(id))));
         agenda.search(ask).or_else(|| {
-            agenda.begin_sweep(cx.now, cx.workers.count()).then_some(())?;
+            agenda.begin_sweep(cx).then_some(())?;
             agenda.extend(index.homes());
             agenda.search(ask).or_else(|| {
                 agenda.extend(helpers.filter(|&id| index.waiting_at(id).is_none()));

@@ -85,7 +85,9 @@ impl QueryExecution {
         };
         let length = cx.shares.length(self.term.query, cx.workers.slots());
         let mut due = self.ledger.attempts().range(self.next_to_examine..);
-        let examined = due.by_ref().take(EXAMINED_A_TICK);
+        let ticks = if length == Length::Long { cx.crowding() as usize } else { 1 };
+        let examined =
+            due.by_ref().take(self.ledger.attempts().len().div_ceil(ticks).min(EXAMINED_A_TICK));
         let late = examined.filter(raceable).filter_map(|(_, attempt)| {
             let entry = self.ledger.stage(attempt.stage);
             let is_usable = |id, it: &Worker| self.may_use(cx, length, id, it);

@@ -46,7 +46,8 @@ impl Candidates {
             self.by_load
                 .extend(cx.workers.freed_since(times_freed).map(|(id, it)| (it.load(), id)));
         }
-        let is_sweep_due = cx.now >= *self.swept_at.get_or_insert(cx.now) + TIME_BETWEEN_SWEEPS;
+        let is_sweep_due =
+            cx.now >= *self.swept_at.get_or_insert(cx.now) + TIME_BETWEEN_SWEEPS * cx.crowding();
         let found = self.first(cx, &slice_for);
         if found.is_some() || !is_sweep_due {
             return found;

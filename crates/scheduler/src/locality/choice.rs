@@ -162,7 +162,7 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
 
     fn is_balancing_due(&self) -> bool {
         let Locality { holders, balanced_at, has_changed, .. } = self.locality;
-        let pause = BALANCING_A_HOLDER * holders.len() as u32;
+        let pause = BALANCING_A_HOLDER * holders.len() as u32 * self.cx.crowding();
         let pause = if *has_changed { pause } else { pause * BALANCING_AT_REST };
         balanced_at.is_none_or(|at| self.cx.now > at + pause)
     }

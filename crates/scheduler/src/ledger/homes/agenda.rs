@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use pivotwell_protocol::{ExchangeId, WorkerId};
 
+use crate::context::Context;
 use crate::workers::Workers;
 
 /// Sweeps find what no event tells of, as when another query's tasks have come to give way. They are
@@ -54,11 +55,11 @@ impl Agenda {
         }
     }
 
-    /// Says whether a sweep is due among so many `workers`.
-    pub fn begin_sweep(&mut self, now: Duration, workers: usize) -> bool {
-        let is_due = workers <= FEW_WORKERS || now >= self.sweep_at;
+    /// Says whether one is due.
+    pub fn begin_sweep(&mut self, cx: &Context<'_>) -> bool {
+        let is_due = cx.workers.count() <= FEW_WORKERS || cx.now >= self.sweep_at;
         if is_due {
-            self.sweep_at = now + PAUSE_FOR_A_WORKER * workers as u32;
+            self.sweep_at = cx.now + PAUSE_FOR_A_WORKER * cx.workers.count() as u32 * cx.crowding();
         }
         is_due
     }
