@@ -21,7 +21,7 @@ A quarter of the seeds of `pivot_chaos` have no fuel at all, so the simulator ru
 
 | Option | Verdict |
 |---|---|
-| Plan on other threads | Not built. The query's events would have to queue, and the scheduler would no longer be one state machine that the simulator can run. |
+| Plan on other threads | [Built later](a-scheduling-thread-with-room.md). We had feared that the query's events would have to queue, and that the scheduler would no longer be one state machine that the simulator can run. |
 | Cut a review off at 20 ms | Not built. A join of twenty tables would then keep a bad order. |
 | Give each `Continue` a new grant of effort | Not built. One review could spend all that its query has. The calls of an event share its grant. |
 

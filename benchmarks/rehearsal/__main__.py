@@ -83,7 +83,8 @@ def walls_of(suite: str, is_real: bool, options: argparse.Namespace) -> Iterator
                 )
                 walls = rehearsed.walls(small.setdefault(name, rehearsed))
                 yield from (f"{suite} {name} on {shape} {wall}" for wall in walls)
-            if suite == "freight" and "crowd" in options.parts and not is_real:
+            is_full_size = shape in (options.shapes[1:] or options.shapes)
+            if suite == "freight" and "crowd" in options.parts and is_full_size and not is_real:
                 seconds, count = options.crowd_seconds, options.crowd_queries
                 for walls in (
                     crowd.peak_hour(stage, seconds),

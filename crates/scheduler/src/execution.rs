@@ -458,7 +458,7 @@ impl QueryExecution {
         // An error must not reach the client before the released rows, unless those are missing.
         let is_over = delivered || outcome.is_err() && self.releases.lacks_a_page();
         if is_over && !self.journal.is_awaited() {
-            self.state.end(outcome.clone().and_then(|()| self.ledger.check()));
+            self.state.end(outcome.clone().and_then(|()| self.ledger.check_sample()));
         }
     }
 
@@ -635,7 +635,7 @@ impl QueryExecution {
         self.trace.close(cx.now);
         let totals = self.totals();
         let Self { state, planner, trace, ledger, .. } = self;
-        if ledger.stages().values().map(|entry| entry.slices.len()).sum::<usize>() > LARGE_LEDGER {
+        if ledger.slice_count() > LARGE_LEDGER {
             cx.actions.push(Action::Free(Box::new(ledger)));
         }
         let outcome = match state {

@@ -639,10 +639,11 @@ impl Ledger {
     /// Whether the slice has ever committed. Its places do not show that, since a relay's slices have
     /// theirs before they have run.
     pub fn has_committed(&self, slice: &SliceEntry) -> bool {
-        slice.places.iter().flatten().any(|&(exchange, position)| {
-            let entry = self.exchanges.get(&exchange);
-            entry.is_none_or(|entry| !entry.outputs[position].address.is_empty())
-        })
+        slice.places.is_some() && matches!(slice.state, SliceState::Committed { .. })
+            || slice.places.iter().flatten().any(|&(exchange, position)| {
+                let entry = self.exchanges.get(&exchange);
+                entry.is_none_or(|entry| !entry.outputs[position].address.is_empty())
+            })
     }
 }
 

@@ -25,6 +25,9 @@ const WINDOW: Bytes = Bytes::mib(32);
 /// reads in this time, up to the widest.
 const LEAD: Duration = Duration::from_secs(1);
 const WIDEST_WINDOW: Bytes = Bytes::mib(256);
+/// If more attempts wait to be fetched, the dismissed ones are looked for only so often.
+const FEW_UNFETCHED: usize = 64;
+const TIME_BETWEEN_SWEEPS: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Page {
@@ -64,6 +67,14 @@ pub struct Releases {
     due: usize,
     early: BTreeMap<usize, Page>,
     unconsumed: VecDeque<Released>,
+    /// So many of those at the front have been delivered.
+    delivered: usize,
+    /// Of the pages in `collecting`, `early` and `unconsumed`. Each slot of a wide write has one there.
+    collecting_bytes: Bytes,
+    early_bytes: Bytes,
+    unconsumed_bytes: Bytes,
+    /// When the dismissed attempts were last taken out of `unfetched`.
+    swept_at: Duration,
     /// The rows of the pages that are gone, because the client has them.
     consumed: Rows,
     consumed_bytes: Bytes,
@@ -79,9 +90,14 @@ impl Releases {
         let mut released = Vec::new();
         match place {
             None => released.push(page),
-            Some(place) => drop(self.early.insert(place, page)),
+            Some(place) => {
+                self.early_bytes += page.size.bytes;
+                self.early_bytes.0 -=
+                    self.early.insert(place, page).map_or(0, |it| it.size.bytes.0);
+            }
         }
         while let Some(page) = self.early.remove(&self.due) {
+            self.early_bytes.0 -= page.size.bytes.0;
             released.push(page);
             self.due += 1;
         }
@@ -92,6 +108,7 @@ impl Releases {
     /// The pages that the client does not have all of. A released one comes with the number of the
     /// answer's rows before it.
     pub fn pages(&mut self) -> impl Iterator<Item = (&mut Page, Option<Rows>)> {
+        self.delivered = 0;
         let released = self.unconsumed.iter_mut().map(|Released { page, through, .. }| {
             let before = Rows(through.0 - page.size.rows.0);
             (page, Some(before))
@@ -142,13 +159,12 @@ impl Releases {
     }
 
     fn bytes_on_their_way(&self) -> Bytes {
-        let collecting = self.collecting.values().map(|it| it.outputs[0].size.bytes);
-        collecting.chain(self.unconsumed.iter().map(|it| it.page.size.bytes)).sum()
+        self.collecting_bytes + self.unconsumed_bytes
     }
 
     /// The pages that wait for the slice that is due hold up every slice but that one.
     fn early_bytes_before(&self, slice: usize) -> Bytes {
-        self.early.values().filter(|_| slice > self.due).map(|page| page.size.bytes).sum()
+        if slice > self.due { self.early_bytes } else { Bytes(0) }
     }
 
     /// An attempt at this slice of the result has finished, and its rows are to be fetched.
@@ -158,14 +174,19 @@ impl Releases {
 
     /// Has the coordinator fetch the finished attempts that it has room for.
     pub fn collect(&mut self, cx: &mut Context<'_>, query: QueryId, ledger: &Ledger) {
-        self.unfetched.retain(|(_, attempt), _| ledger.attempts().contains_key(attempt));
+        if self.unfetched.len() <= FEW_UNFETCHED || cx.now >= self.swept_at + TIME_BETWEEN_SWEEPS {
+            self.unfetched.retain(|(_, attempt), _| ledger.attempts().contains_key(attempt));
+            self.swept_at = cx.now;
+        }
         while let Some((&(slice, _), next)) = self.unfetched.first_key_value()
             && let held = self.bytes_on_their_way() + self.early_bytes_before(slice)
             && (held.0 == 0 || held + next.outputs[0].size.bytes <= WIDEST_WINDOW)
             && let Some(((_, attempt), mut finished)) = self.unfetched.pop_first()
         {
             let (exchange, rows) = (finished.outputs[0].exchange, finished.outputs[0].size.rows);
-            let holder = cx.address_of(ledger.attempts()[&attempt].worker);
+            let Some(running) = ledger.attempts().get(&attempt) else { continue };
+            let holder = cx.address_of(running.worker);
+            self.collecting_bytes += finished.outputs[0].size.bytes;
             let inline = finished.inline_result.take();
             cx.actions.push(Action::Collect { query, attempt, exchange, holder, rows, inline });
             self.collecting.insert(attempt, finished);
@@ -178,7 +199,9 @@ impl Releases {
     }
 
     pub fn end_collecting(&mut self, attempt: AttemptId) -> Option<Finished> {
-        self.collecting.remove(&attempt)
+        let finished = self.collecting.remove(&attempt)?;
+        self.collecting_bytes.0 -= finished.outputs[0].size.bytes.0;
+        Some(finished)
     }
 
     /// Whether this attempt at `slice` has finished on its worker, and only has to be fetched.
@@ -202,20 +225,25 @@ impl Releases {
         for page in self.add(ordered.then_some(page.slice), page) {
             *rows_streamed += page.size.rows;
             let (through, save) = (*rows_streamed, journal.await_save());
+            self.unconsumed_bytes += page.size.bytes;
             self.unconsumed.push_back(Released { page, through, save });
         }
     }
 
     /// Gives out the pages that may go. Says whether the client needs nothing more of this owner.
     pub fn deliver(&mut self, cx: &mut Context<'_>, query: QueryId, journal: &Journal) -> bool {
-        for Released { page, through, save } in &mut self.unconsumed {
+        for Released { page, through, save } in self.unconsumed.range_mut(self.delivered..) {
             match page.page_state {
-                PageState::Delivered => continue,
+                PageState::Delivered => {
+                    self.delivered += 1;
+                    continue;
+                }
                 PageState::Held if journal.is_durable(*save) => {
                     page.page_state = PageState::Delivered
                 }
                 _ => return false,
             }
+            self.delivered += 1;
             self.first_delivery.get_or_insert(cx.now);
             let (attempt, checkpoint) = (page.attempt, journal.checkpoint());
             cx.actions.push(Action::Release {
@@ -233,6 +261,8 @@ impl Releases {
     pub fn consume(&mut self, cx: &mut Context<'_>, query: QueryId, rows: Rows, ledger: &Ledger) {
         while let Some(had) = self.unconsumed.pop_front_if(|it| it.through <= rows) {
             self.consumed = had.through;
+            self.delivered = self.delivered.saturating_sub(1);
+            self.unconsumed_bytes.0 -= had.page.size.bytes.0;
             self.consumed_bytes += had.page.size.bytes;
             let reading = cx.now.saturating_sub(self.first_delivery.unwrap_or(cx.now));
             let lead = self.consumed_bytes.0 as f64 * LEAD.div_duration_f64(reading.max(LEAD));
@@ -249,8 +279,8 @@ impl Releases {
 
     /// Forgets every page. Fetches that are under way are still answered, so they are remembered.
     pub fn start_over(&mut self) {
-        let Self { collecting, unread_since, .. } = std::mem::take(self);
-        *self = Self { collecting, unread_since, ..Self::default() };
+        let Self { collecting, collecting_bytes, unread_since, .. } = std::mem::take(self);
+        *self = Self { collecting, collecting_bytes, unread_since, ..Self::default() };
     }
 
     /// Notes whether the query now waits for nothing but its client.

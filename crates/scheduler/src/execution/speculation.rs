@@ -24,6 +24,8 @@ const SHORTEST_TELLING: Duration = Duration::from_millis(10);
 const FEWEST_TELLING: u32 = 3;
 /// A query that runs more attempts has them examined in turns. Its slices are long anyway.
 const EXAMINED_A_TICK: usize = 2048;
+/// Only so many of the latest of those are raced at one tick. Finding a racer may take a look at each worker.
+const RACED_A_TICK: usize = 128;
 
 impl QueryExecution {
     /// Compares the worker of an attempt that is about to commit with the others, and the workers
@@ -98,7 +100,7 @@ impl QueryExecution {
         let mut late: Vec<_> = late.collect();
         self.next_to_examine = due.next().map(|(&id, _)| id).unwrap_or_default();
         late.sort_by(|a, b| b.0.total_cmp(&a.0));
-        for (left, attempt) in late {
+        for (left, attempt) in late.into_iter().take(RACED_A_TICK) {
             if let Some((worker, loan)) = self.racer_for(cx, &attempt, left, length) {
                 self.dispatch(cx, attempt.stage, attempt.slice, worker, loan);
             }

@@ -9,8 +9,9 @@
 //! 6. A lost output whose slice is committed is listed as unattended or unwanted, or nobody would
 //!    recompute it. No waiting slice reads an unwanted one.
 //!
-//! A check visits every slice and output. So a query makes one only after as many changes as it has
-//! slices, which adds a constant cost to each change, and once more before it reports success.
+//! A query checks them after as many changes as it has slices, which adds a constant cost to each change,
+//! and once more before it reports success. Other queries wait for that, so of a very large ledger each
+//! check takes only an even sample of the outputs and of the waiting slices' inputs.
 
 use pivotwell_protocol::{Blocks, Error, ExchangeId, Result};
 
@@ -18,34 +19,47 @@ use super::{ExchangeEntry, Ledger, SliceState, StageEntry};
 
 /// A small query is checked no more often than after this many changes.
 const FEWEST_CHANGES: usize = 64;
+const SLICES_A_SAMPLE: usize = 8192;
 
 impl Ledger {
     pub fn check_if_due(&mut self) -> Result<()> {
         if self.changes_until_check > 0 {
             return Ok(());
         }
-        let slices: usize = self.stages.values().map(|entry| entry.slices.len()).sum();
-        self.changes_until_check = slices.max(FEWEST_CHANGES);
-        self.check()
+        self.changes_until_check = self.slice_count().max(FEWEST_CHANGES);
+        self.check_sample()
+    }
+
+    pub fn slice_count(&self) -> usize {
+        self.stages.values().map(|entry| entry.slices.len()).sum()
+    }
+
+    pub fn check_sample(&self) -> Result<()> {
+        self.check_every(1 + self.slice_count() / SLICES_A_SAMPLE)
     }
 
     /// Fails with an internal error that names a broken invariant.
     pub fn check(&self) -> Result<()> {
+        self.check_every(1)
+    }
+
+    fn check_every(&self, step: usize) -> Result<()> {
         let broken =
             |place: String, what| Error::internal(format!("in the ledger, {place} {what}"));
         let mut running = 0;
         for (id, entry) in &self.stages {
-            running += self.check_stage(entry).map_err(|what| broken(format!("{id:?}"), what))?;
+            running +=
+                self.check_stage(entry, step).map_err(|what| broken(format!("{id:?}"), what))?;
         }
         for (&id, entry) in &self.exchanges {
-            self.check_exchange(id, entry).map_err(|what| broken(format!("{id:?}"), what))?;
+            self.check_exchange(id, entry, step).map_err(|what| broken(format!("{id:?}"), what))?;
         }
         require(running == self.attempts.len(), "belongs to no running slice")
             .map_err(|what| broken("an attempt".into(), what))
     }
 
     /// Returns how many attempts are running the stage's slices.
-    fn check_stage(&self, entry: &StageEntry) -> Result<usize, &'static str> {
+    fn check_stage(&self, entry: &StageEntry, step: usize) -> Result<usize, &'static str> {
         let (stage, mut running) = (entry.stage.id, 0);
         let waiting =
             (0..entry.slices.len()).filter(|&it| entry.slices[it].state == SliceState::Waiting);
@@ -59,7 +73,8 @@ impl Ledger {
             entry.stage.uncut() == 0 || is_wanting,
             "has uncut slices that nobody will ask for",
         )?;
-        let mut awaited = entry.waiting.iter().flat_map(|&slice| entry.relayed_inputs(slice));
+        let mut awaited =
+            entry.waiting.iter().step_by(step).flat_map(|&slice| entry.relayed_inputs(slice));
         let is_unwanted = |read: &Blocks| {
             let positions = read.outputs.start as usize..read.outputs.end as usize;
             self.exchanges[&read.exchange].unwanted.range(positions).next().is_some()
@@ -78,9 +93,13 @@ impl Ledger {
         Ok(running)
     }
 
-    fn check_exchange(&self, id: ExchangeId, entry: &ExchangeEntry) -> Result<(), &'static str> {
-        let mut unwritten = 0;
-        for (position, output) in entry.outputs.iter().enumerate() {
+    fn check_exchange(
+        &self,
+        id: ExchangeId,
+        entry: &ExchangeEntry,
+        step: usize,
+    ) -> Result<(), &'static str> {
+        for (position, output) in entry.outputs.iter().enumerate().step_by(step) {
             let writer = self.stages.get(&output.stage).and_then(|it| it.slices.get(output.slice));
             let writer = writer.ok_or("has an output of no slice")?;
             let place = writer.places.iter().flatten().find(|place| place.0 == id);
@@ -94,9 +113,7 @@ impl Ledger {
                 "has a lost output that is overlooked",
             )?;
             match writer.state {
-                _ if self.stages[&output.stage].stage.is_relay && output.address.is_empty() => {
-                    unwritten += 1
-                }
+                _ if self.stages[&output.stage].stage.is_relay && output.address.is_empty() => {}
                 SliceState::Committed { attempt } => require(
                     output.attempt == attempt || output.was_copied || entry.unrepeatable,
                     "has an output of an attempt that is not the committed one",
@@ -108,6 +125,8 @@ impl Ledger {
                 SliceState::Retired => {}
             }
         }
+        let relayed = if self.is_written_by_a_relay(id) { &entry.outputs[..] } else { &[] };
+        let unwritten = relayed.iter().filter(|output| output.address.is_empty()).count();
         require(unwritten == entry.unwritten, "has a wrong count of unwritten outputs")
     }
 }

@@ -174,7 +174,8 @@ impl Ledger {
     }
 
     pub fn runs_a_second_source(&self) -> bool {
-        self.attempts.values().any(|it| self.second_sources.contains_key(&(it.stage, it.slice)))
+        let mut slices = self.second_sources.keys().map(|&(stage, slice)| self.slice(stage, slice));
+        slices.any(|it| matches!(it.state, SliceState::Running { .. }))
     }
 
     pub fn has_second_sources_for(&self, holder: WorkerId) -> bool {

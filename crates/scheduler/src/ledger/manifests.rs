@@ -3,7 +3,7 @@
 //! A task that reads a small share of a wide exchange is told of that share alone, so what the
 //! coordinator sends for a stage grows with what is read, and not with outputs times workers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pivotwell_protocol::{
@@ -132,12 +132,8 @@ fn manifest<'a>(
     only: Option<Vec<u32>>,
 ) -> Manifest {
     let mut manifest = Manifest { exchange, holders: Vec::new(), outputs: Vec::new(), only };
-    let mut numbers = HashMap::new();
+    let mut numbers = BTreeMap::new();
     for entry in entries {
-        let number = || {
-            manifest.holders.push(entry.address.clone());
-            manifest.holders.len() as u32 - 1
-        };
         // A relay has yet to write this one. A reader that asked for it must fail, and not pass it over.
         if entry.address.is_empty() {
             manifest.outputs.push(OutputLocation {
@@ -149,7 +145,15 @@ fn manifest<'a>(
         }
         let holder = match entry.rows {
             Rows(0) => 0,
-            _ => *numbers.entry(&entry.address).or_insert_with(number),
+            _ => {
+                // Outputs that nobody has claimed have one holder, and many addresses.
+                let number = numbers.entry(entry.holder).or_insert(usize::MAX);
+                if manifest.holders.get(*number) != Some(&entry.address) {
+                    *number = manifest.holders.len();
+                    manifest.holders.push(entry.address.clone());
+                }
+                *number as u32
+            }
         };
         manifest.outputs.push(OutputLocation { attempt: entry.attempt, holder, rows: entry.rows });
     }
