@@ -53,4 +53,32 @@ Sweeps, balancing and the search for a long query's stragglers are up to eight t
 
 - The mix's rate counted the queries that had ended within the window, which leaves the long ones out. It showed 31 a second where the truth was 16. It now divides all that were sent by the time until the last has ended.
 - The stand-ins' tables had no statistics, so no query ran as a lookup. That also showed a real fault: a short query that fetches columns late was priced as a whole scan, and waited for over a minute behind 200 long ones.
-- A computed key had 100 values, which made `25_computed_key` a join of sixteen matches for each row.
+- A computed key had 100 values. We took that for the reason why `25_computed_key` runs long, but mending it changed nothing.
+
+## The figures
+
+`python -m benchmarks.rehearsal --suites freight --parts stand_ins crowd --shapes 16x1 1000x1 --limit 12 --crowd-seconds 21`, with the coordinator's main crates at `opt-level` 2.
+The program had all of the above, but not `ca8a5005`, which changes the plan of `18` and the stand-ins' arithmetic for `28`.
+
+| On 1,000 workers of one slot | Aim | Measured |
+|---|--:|--:|
+| The longest step, in 30 joins and three crowds | 20 ms | At most 20 |
+| A cancel among 200 long queries | 0.2 s | 0.01 |
+| The coordinator's memory then | 4 GiB | 1.04 |
+| Its scheduling thread then | 50% | **62%** |
+| The peak hour's mix, with workers that take no time | 30 a second | 37.1 |
+| Lookups | 2,000 a second | **1,361** |
+| Bytes written for each slot, over those on 16 | 1.5 | **21** for `11`, **401** for `18` |
+| Joins that end within 12 s, at a tenth of their time | 30 | **28**: not `25` and `28` |
+
+Real workers on thin freight tables, with `5fe21e6b`, gave all 30 answers right at 16 × 1 and at 240 × 32. That took so many threads that other programs on the machine could start none.
+`04`, `17` and `30` wrote three to four times as much in all at 240 × 32, where they shuffle a side that 16 workers broadcast.
+
+## What stands in the way
+
+- **The 62% was not profiled.** It has 6,000 events a second, of which 2,500 are heartbeats. In the last profile, at 82%, looking for a holder took 19%, cutting 11%, commits 11% and stragglers 5%.
+- **A lookup** costs the coordinator 3.4 ms, with clients and stand-ins on the same twelve cores. Tokio's threads have 35% of that, planning 31%, the scheduling thread 21% and the history 13%.
+  Waking threads is 13% of all. A fifth of the lookups ask for one parcel and wait for its two holders, and each step asks every waiting query again.
+- **`25`** leaves the coordinator idle, also with unique computed keys in the stand-ins. Its cause is not known.
+- **`11`** has a side that grows with the cluster, and is shuffled at 15 MiB a worker where 16 workers broadcast it.
+- The other suites were not rehearsed, and nothing was timed against the earlier program in turn.

@@ -57,7 +57,7 @@ In a unit test of 8,000 files on 100 disks, that makes under 500 slices among 20
 
 **Whether that reaches 30 queries a second is not known.** The machine then had four to six times as much work as cores, and gave the coordinator under half of one. In that state the mix timed out, and
 so did single joins that had taken a second. The placement and the exchange had changed too, so a fault of theirs is not ruled out. The same load kept 240 workers of 32 slots from finishing their load.
-One lookup beside 200 long queries on 16 workers took 92 s, which two more runs did not repeat. Run the rehearsal on a quiet machine next. If the thread is still over half full, build leases.
+One lookup beside 200 long queries on 16 workers took 92 s, which two more runs did not repeat. [A later entry](a-scheduling-thread-with-room.md) has the causes, and valid figures.
 
 ## A cancel
 
