@@ -71,6 +71,10 @@ The program had all of the above, but not `ca8a5005`, which changes the plan of 
 | Bytes written for each slot, over those on 16 | 1.5 | **21** for `11`, **401** for `18` |
 | Joins that end within 12 s, at a tenth of their time | 30 | **28**: not `25` and `28` |
 
+At 240 × 32 the load of 576,338 files now ends, in 69 s. Only `01` and `20` ran, with steps of at most 10 ms, and crowds of 9 s. **That size misses most aims:** the mix ran at 4.7 queries a second, and lookups at 1,711.
+200 long queries filled 89% of the thread, with ten steps of 20 to 50 ms. A cancel took 0.02 s, and the coordinator at most 2.2 GiB. The mix made 5,000 events a query, since a wide stage has
+a slice for each of 7,680 slots however far it is stretched. That is where leases would pay.
+
 Real workers on thin freight tables, with `5fe21e6b`, gave all 30 answers right at 16 × 1 and at 240 × 32. That took so many threads that other programs on the machine could start none.
 `04`, `17` and `30` wrote three to four times as much in all at 240 × 32, where they shuffle a side that 16 workers broadcast.
 
