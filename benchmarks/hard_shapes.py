@@ -71,7 +71,8 @@ _STAR = """SELECT cu.segment, o.region, count(*), sum(p.amount), sum(r.price_per
 
 def _window(call: str, order: str = "") -> Scene:
     even = "PARTITION BY shipment_id % 100000"
-    return Scene(*(_WINDOW.format(f"{call} OVER ({it} {order})") for it in ("", even)))
+    hard, control = (_WINDOW.format(f"{call} OVER ({it} {order})") for it in ("", even))
+    return Scene(hard, control)
 
 
 SCENES = {
@@ -151,7 +152,8 @@ def measure(
     options: argparse.Namespace,
 ) -> list[float]:
     """The median seconds and processor seconds of the hard query, and then of its control."""
-    figures, answers = [], []
+    figures: list[float] = []
+    answers = []
     for sql, lie in ((scene.hard, scene.lie), (scene.control, None)):
         statistics.set(LIES[lie] if lie else None)
         runs = []

@@ -114,7 +114,7 @@ def seconds_of(
         ) as error:
             print(f"{label}: {error}", flush=True)
             faults.await_idle_workers(database.cluster, database.client)
-            return options.limit
+            return float(options.limit)
         times.append(used.seconds() / cores if options.processor else result.seconds)
         expected.check(result.rows)
     pivots = Counter(it.kind for it in result.adaptations)

@@ -8,7 +8,7 @@ from typing import Literal
 from benchmarks.generated.tables import Schema
 
 Way = Literal["inner", "left", "exists", "not exists"]
-_WAYS: list[Way] = ["inner"] * 12 + ["left", "left", "exists", "not exists"]
+_WAYS: tuple[Way, ...] = ("inner",) * 12 + ("left", "left", "exists", "not exists")
 
 
 @dataclass
