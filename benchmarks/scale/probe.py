@@ -171,7 +171,7 @@ async def _send_totals(head: Link, scale: float, seed: int, part: int, parts: in
 
 
 async def take_part(coordinator: str, host: str) -> int:
-    first = {"host": host, "compute_seconds": _compute()}
+    first = {"host": host, "cores": os.cpu_count(), "compute_seconds": _compute()}
     await asyncio.start_server(_serve, "0.0.0.0", _PEER_PORT, backlog=4096)
     head, links = None, {}
     while head is None:

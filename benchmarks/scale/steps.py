@@ -71,7 +71,13 @@ def machines(trial: Trial) -> None:
     for each in sound:
         each["broken_links"] = len(set(each.get("unreached", ())) - left_out)
     figures = {"peers": min(probe.MOST_PEERS, len(found) - 1)}
-    for name in ("compute_seconds", "connect_seconds", "broken_links", "megabytes_a_second"):
+    for name in (
+        "cores",
+        "compute_seconds",
+        "connect_seconds",
+        "broken_links",
+        "megabytes_a_second",
+    ):
         figures[name] = spread([each[name] for each in sound if name in each])
     if tables:
         parts = [each.get("totals") for each in sound]

@@ -35,7 +35,8 @@ def tcp_bytes_a_second(lines: list[Line]) -> float:
 
 
 def limit(run: Line, lines: list[Line]) -> float:
-    computing = run.get("table_rows", math.nan) / run["workers"] * SECONDS_A_ROW
+    cores = next((it["cores"]["50"] for it in reversed(lines) if "cores" in it), 1)
+    computing = run.get("table_rows", math.nan) / run["workers"] / cores * SECONDS_A_ROW
     if run["step"] == "load":
         sent = run.get("stored_bytes", 0) / run["workers"]
     else:
