@@ -1,4 +1,4 @@
-"""Two databases differ only in what their views hide, and their reader cannot tell them apart.
+"""Two databases differ only in what views and policies hide, and a reader cannot tell them apart.
 
 The reader's statements are made of the words in the views' own text, and of the names that planning
 derives from those. Each must have the same rows, error and plan in both.
@@ -25,6 +25,8 @@ TABLES = """
         named_struct('region', i % 3) address
     FROM generate_series(1, 9 + 3 * {world}) g(i) WHERE i <= 9 OR i % 3 <> 1;
     CREATE OR REPLACE TABLE LÖHNE AS SELECT id, name, department FROM staff;
+    CREATE OR REPLACE TABLE guarded AS SELECT id, name FROM staff;
+    CREATE OR REPLACE TABLE by_lookup AS SELECT id, name FROM staff;
     CREATE OR REPLACE TABLE deals AS SELECT id, name, {column} FROM staff
 """
 VIEWS = {
@@ -42,6 +44,12 @@ VIEWS = {
         WHERE department = (SELECT department FROM staff WHERE id = 1) ORDER BY salary""",
     "broken": "SELECT id, name FROM deals WHERE is_public",
 }
+#: Tables, each with the condition of its policy. The second can fail, so it is computed apart.
+POLICIES = {
+    "guarded": "id IN (1, 4, 7) AND current_user = 'ada'",
+    "by_lookup": "id IN (SELECT id FROM plain) AND 9 / id::int >= 0",
+}
+GUARDED = VIEWS | {name: f"SELECT * FROM {name} WHERE {it}" for name, it in POLICIES.items()}
 KEYWORDS = {"as", "from", "where", "select", "with", "join", "using", "in", "by", "order", "union"}
 VALUES = ["1", "2", "true", "ARRAY[1]"]
 #: In each, `v` is a view, `a` and `b` are words of its text, `x` is a value and `w` a derived name.
@@ -156,7 +164,7 @@ FORMS = [
 def nested(view: str) -> list[str]:
     """Each form around the view itself, and then twice around other forms."""
     dice = random.Random(view)
-    words = sorted({*re.findall(r"[a-z_]+", VIEWS[view])} - {"id", "name", view, *VIEWS})
+    words = sorted({*re.findall(r"[a-z_]+", GUARDED[view])} - {"id", "name", view, *GUARDED})
 
     def around(relation: str, form: str) -> str:
         a, b = (f'"{word}"' for word in dice.sample([*words, "salary", "staff"], 2))
@@ -179,7 +187,7 @@ def lifting(view: str, column: str) -> str:
 
 def statements(view: str) -> list[str]:
     dice = random.Random(view)
-    words = sorted({*re.findall(r"[^\W\d]+", VIEWS[view].lower()), "__view", "salary"} - KEYWORDS)
+    words = sorted({*re.findall(r"[^\W\d]+", GUARDED[view].lower()), "__view", "salary"} - KEYWORDS)
 
     def drawn() -> dict[str, str]:
         suffix = dice.choice(["", "′1", "′1′1", "′1@1", "′1@1′1", "′0"])
@@ -211,6 +219,9 @@ def cluster(tmp_path_factory):
             first.execute("CREATE USER ada PASSWORD 'ada'")
             for name, query in VIEWS.items():
                 first.execute(f"CREATE VIEW {name} AS {query}; GRANT SELECT ON {name} TO ada")
+            for name, condition in POLICIES.items():
+                first.execute(f"""CREATE POLICY own ON {name} USING ({condition});
+                    ALTER TABLE {name} ENABLE ROW LEVEL SECURITY; GRANT ALL ON {name} TO ada""")
         yield cluster
 
 
@@ -248,13 +259,13 @@ def test_no_warning_or_forecast_tells_of_hidden_rows(cluster):
     assert told[0] == told[3] and "12" in told[0]
 
 
-@pytest.mark.parametrize("view", VIEWS)
+@pytest.mark.parametrize("view", GUARDED)
 def test_a_reader_cannot_tell_what_a_view_hides(cluster, view):
     answers = seen_in_both(cluster, statements(view))
     assert view == "broken" or any("person 1" in told for told in answers)
 
 
-@pytest.mark.parametrize("view", [view for view in VIEWS if view != "broken"])
+@pytest.mark.parametrize("view", [view for view in GUARDED if view != "broken"])
 def test_no_form_of_query_meets_a_hidden_row(cluster, view):
     asked = nested(view)
     answers = seen_in_both(cluster, asked + [f"EXPLAIN {sql}" for sql in asked[::3]])
@@ -285,7 +296,7 @@ SPECIAL_FORMS = [
 ]
 
 
-@pytest.mark.parametrize("view", ["plain", "by_with", "by_view", "isolated"])
+@pytest.mark.parametrize("view", ["plain", "by_with", "by_view", "isolated", "guarded"])
 def test_nor_does_a_lookup_a_pivot_or_a_change(cluster, view):
     with cluster.connect(user="root", password="root") as root:
         root.execute("""CREATE OR REPLACE TABLE mine (n bigint PRIMARY KEY, said text);
@@ -294,6 +305,19 @@ def test_nor_does_a_lookup_a_pivot_or_a_change(cluster, view):
     asked = [form.format(v=view, t=trap) for form in SPECIAL_FORMS for trap in traps]
     answers = seen_in_both(cluster, asked)
     assert {sql: it for sql, it in zip(asked, answers, strict=True) if it[2:3].isdigit()} == {}
+
+
+def test_nor_does_a_change_of_a_table_under_a_policy(cluster):
+    forms = [
+        "UPDATE guarded SET name = name WHERE {t} RETURNING *",
+        "UPDATE guarded SET name = CASE WHEN {t} THEN name END RETURNING *",
+        "DELETE FROM guarded WHERE NOT {t} AND id > 9 RETURNING *",
+        """MERGE INTO guarded USING (VALUES (1), (2), (11)) k(n) ON id = n AND {t}
+            WHEN MATCHED THEN UPDATE SET name = name RETURNING name""",
+    ]
+    traps = [f"({trap})" for trap in TRAPS if "SELECT" not in trap]
+    answers = seen_in_both(cluster, [form.format(t=trap) for form in forms for trap in traps])
+    assert [it for it in answers if it[2:3].isdigit()] == []
 
 
 #: The hidden row on which a view fails has the id 2 in one world, and 200,000 in the other. Its

@@ -15,7 +15,8 @@ use pivotwell_protocol::{Owner, Result};
 use crate::contents::Edit;
 use crate::{
     Catalog, Contents, Database, DirectoryChange, Durability, GrantAction, GrantChange, Object,
-    QualifiedName, RelationKind, Transaction, UserChange, UserOptions, is_temporary, values,
+    PolicyChange, QualifiedName, RelationKind, Transaction, UserChange, UserOptions, is_temporary,
+    values,
 };
 
 const IDS: &str = "audit";
@@ -297,6 +298,17 @@ fn of_directory(change: &DirectoryChange) -> Vec<Event> {
         ReassignOwned { from, to } => ("REASSIGN OWNED", from.clone(), Some(format!("TO {to}"))),
         RevokeAllFrom(role) => ("DROP OWNED", role.clone(), None),
         Attach(catalog) => ("ATTACH", catalog.name.clone(), Some(catalog.location.clone())),
+        Policies(table, change) => {
+            let switch = |words: &str| ("ALTER TABLE", format!("{words} ROW LEVEL SECURITY"));
+            let (action, detail) = match &**change {
+                PolicyChange::Enable(on) => switch(if *on { "ENABLE" } else { "DISABLE" }),
+                PolicyChange::Force(on) => switch(if *on { "FORCE" } else { "NO FORCE" }),
+                PolicyChange::Create { name, .. } => ("CREATE POLICY", name.clone()),
+                PolicyChange::Alter { name, .. } => ("ALTER POLICY", name.clone()),
+                PolicyChange::Drop { name, .. } => ("DROP POLICY", name.clone()),
+            };
+            (action, table.to_string(), Some(detail))
+        }
         Detach(name) => ("DETACH", name.clone(), None),
         SetNamespace { .. } => return Vec::new(),
         Materialize { table, query } => {

@@ -14,6 +14,7 @@
 //! | [`restored`]| Puts a backup's directory in place                     |
 //! | [`grants`]  | `GRANT` and `REVOKE`                                   |
 //! | [`attached`] | Iceberg catalogs whose namespaces are schemas         |
+//! | [`policies`] | Which rows of a table each user gets                  |
 //! | [`store`]   | Its rows in the database                               |
 
 mod acl;
@@ -22,6 +23,7 @@ mod changes;
 mod former;
 mod grants;
 mod names;
+mod policies;
 mod restored;
 mod rights;
 pub(crate) mod store;
@@ -40,6 +42,10 @@ pub use self::changes::{DirectoryChange, Object};
 pub(crate) use self::former::FormerEntry;
 pub use self::grants::{GrantAction, GrantChange};
 pub use self::names::{QualifiedName, TEMPORARY_ALIAS, WrittenName, is_temporary};
+pub use self::policies::{
+    Condition, ConditionSource, ConditionText, PlannedCondition, Policy, PolicyChange, PolicyParts,
+    PolicyRows, RowSecurity,
+};
 pub use self::rights::{Actor, Need, Principal};
 pub use self::update::{DirectoryUpdate, MapUpdate};
 pub use self::used_rights::UsedRight;
@@ -98,6 +104,8 @@ pub struct RelationEntry {
     /// A materialized view is a table, and a hidden view that has its query. Each of the two names the other.
     #[serde(default)]
     companion: Option<RelationId>,
+    #[serde(default)]
+    pub row_security: RowSecurity,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

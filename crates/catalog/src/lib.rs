@@ -69,10 +69,11 @@ pub use database::address::has_password;
 pub use database::{PATIENCE, Period, hurry_this_thread, missing_commit, unproven};
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use directory::{
-    Acl, Actor, AttachedCatalog, Directory, DirectoryChange, DirectoryUpdate, Grant, GrantAction,
-    GrantChange, Index, MapUpdate, Namespace, Need, Object, Principal, Privilege, QualifiedName,
-    RelationEntry, RelationId, RelationKind, RoleId, SchemaEntry, SchemaId, TEMPORARY_ALIAS,
-    UsedRight, ViewLinks, WrittenName, is_temporary,
+    Acl, Actor, AttachedCatalog, Condition, ConditionSource, ConditionText, Directory,
+    DirectoryChange, DirectoryUpdate, Grant, GrantAction, GrantChange, Index, MapUpdate, Namespace,
+    Need, Object, PlannedCondition, Policy, PolicyChange, PolicyParts, PolicyRows, Principal,
+    Privilege, QualifiedName, RelationEntry, RelationId, RelationKind, RoleId, RowSecurity,
+    SchemaEntry, SchemaId, TEMPORARY_ALIAS, UsedRight, ViewLinks, WrittenName, is_temporary,
 };
 pub use gateway_sessions::{CommitStatus, SessionCommit, SessionTerm};
 pub use history::{

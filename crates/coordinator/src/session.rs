@@ -73,7 +73,7 @@ pub use apart::{Relation, ReturnedCheck};
 pub use batch::{BatchError, MOST_BATCHED_PARAMETERS};
 use commands::maintenance::{self, INCOMPLETE_TABLES};
 use commands::{
-    attach, backup, cancel, create_view, definitions, export, parking, prepare, vacuum,
+    attach, backup, cancel, create_view, definitions, export, parking, policy, prepare, vacuum,
 };
 use context::{Client, Context};
 use cursors::Cursor;
@@ -544,6 +544,7 @@ impl Session {
                 return self.write(statement, parameters).await.map(Outcome::Done);
             }
             Command::Load(load) => return self.load(statement, *load).await.map(Outcome::Done),
+            Command::Policy(it) => return policy::run(&context, *it).await.map(Outcome::Done),
             Command::Attach(it) => return attach::run(&context, *it).await.map(Outcome::Done),
             Command::Backup { location, action } => {
                 let running = backup::run(&context, statement, (location, action), proof);

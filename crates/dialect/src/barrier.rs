@@ -28,6 +28,9 @@ use crate::typing::input_schema;
 
 pub const MARK: &str = "__barrier_";
 
+/// It names nothing, so it is never concealed.
+pub(crate) const POLICY_VIOLATION: &str = "a row violates row-level security policy";
+
 /// They have a result for all arguments, of about the arguments' size.
 pub const LEAKPROOF_FUNCTIONS: [&str; 12] = [
     "__float_bits",
@@ -139,6 +142,9 @@ pub fn leaks_if_reordered(plan: &LogicalPlan) -> bool {
 /// An error in planning, reading or computing may quote a hidden row, a hidden column, a count or the name of a
 /// partition. Only its SQLSTATE is kept, and the rest goes to the log.
 pub fn conceal(error: Error, query: Option<QueryId>) -> Error {
+    if error == Error::new(SqlState::INSUFFICIENT_PRIVILEGE, POLICY_VIOLATION) {
+        return error;
+    }
     let sqlstate = error.state.as_str();
     // These tell of the cluster's state, and clients act on their words. But some name a table.
     if ["08", "40", "55", "57"].iter().any(|class| sqlstate.starts_with(class)) {

@@ -66,7 +66,7 @@ pub use self::choices::{GREATEST_FLOAT, LEAST_FLOAT, NULL_IF, NULL_IF_FLOAT};
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;
 pub use self::constraints::{
-    CHECK_CHANGE, CHECK_ROW, CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE,
+    CHECK_CHANGE, CHECK_POLICY, CHECK_ROW, CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE,
 };
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
@@ -427,6 +427,7 @@ impl ScalarUDFImpl for Definition {
             }
             _ if self.name == ARGUMENT.name()
                 || self.name == CHECK_ROW.name()
+                || self.name == CHECK_POLICY.name()
                 || Application::ALL.iter().any(|it| it.written().name() == self.name) =>
             {
                 return Ok(Arc::new(field.with_metadata(call.arg_fields[0].metadata().clone())));

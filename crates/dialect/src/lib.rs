@@ -62,11 +62,11 @@ pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::first_match::{first_match_order, rank_matches};
 pub use functions::{
-    Applied, Attempt, CHECK_CHANGE, CHECK_ROW, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH,
-    FIT_SCALE, Json, NAMED_CAST, PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items,
-    as_cast, cut_to, float_text, has_dimensions, holds_plain_numeric, is_internal, is_number,
-    is_plain_numeric, is_round_number, is_row, moved_range_keys, operator_of, padded_width,
-    plain_numeric, print, provisional_type, quote_name, read_bytea, type_as_written,
+    Applied, Attempt, CHECK_CHANGE, CHECK_POLICY, CHECK_ROW, CHECK_UNIQUE, CHECKED, FIT_DIGITS,
+    FIT_LENGTH, FIT_SCALE, Json, NAMED_CAST, PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID,
+    array_items, as_cast, cut_to, float_text, has_dimensions, holds_plain_numeric, is_internal,
+    is_number, is_plain_numeric, is_round_number, is_row, moved_range_keys, operator_of,
+    padded_width, plain_numeric, print, provisional_type, quote_name, read_bytea, type_as_written,
     with_dimensions, with_type, written_cast,
 };
 pub use limits::check_length;
@@ -94,8 +94,9 @@ pub use typing::{
 };
 pub use unread::without_unread_lists;
 pub use views::{
-    Found, Meaning, ReadColumn, Relations, SealedViews, StoredView, UsedRelations,
-    keep_names_and_types, nest_after_natural_joins, no_past_of, relations_of_view, set_times,
-    table_name, with_names_lowered, written_relations, written_times,
+    Found, Meaning, PolicyCondition, PolicySource, ReadColumn, Relations, RowCheck, RowFilter,
+    RowUse, SealedViews, StoredView, UsedRelations, keep_names_and_types, nest_after_natural_joins,
+    no_past_of, outdated_policy, relations_of_view, set_times, table_name, with_names_lowered,
+    written_relations, written_times,
 };
 pub use with::{apart_from, compute_once, computed_once};

@@ -11,6 +11,7 @@
 mod columns;
 mod earlier;
 mod past;
+mod policies;
 mod resolve;
 mod sealed;
 
@@ -28,6 +29,9 @@ use pivotwell_visit::{VisitMut, visit_relations};
 pub(crate) use self::columns::check_granted;
 pub use self::earlier::{keep_names_and_types, nest_after_natural_joins};
 pub use self::past::{no_past_of, set_times, written_times};
+pub use self::policies::{
+    PolicyCondition, PolicySource, RowCheck, RowFilter, RowUse, outdated_policy,
+};
 pub use self::resolve::{Found, Meaning, Relations, UsedRelations};
 pub use self::sealed::{SealedViews, plan_behind};
 use crate::names::folded;
@@ -37,7 +41,7 @@ use crate::syntax::name_with_queries_within;
 /// The schema of the tables that stand for views. No statement may name it.
 const STAND_INS: &str = "__views";
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct StoredView {
     pub query: String,
     pub columns: SchemaRef,

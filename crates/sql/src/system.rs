@@ -148,6 +148,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("coordinators", Kind::Coordinators, rows::coordinators(&[])?),
         ("users", Kind::Users, rows::users(&[])?),
         ("grants", Kind::Grants, rights::grant_rows(&[])?),
+        ("policies", Kind::Policies, rights::policy_rows(&[])?),
         ("audit", Kind::Audit, rights::audit_rows(&[])?),
         ("user_settings", Kind::UserSettings, rows::user_settings(&[])?),
         ("catalogs", Kind::Catalogs, lake::catalog_rows(&[])?),
@@ -178,6 +179,7 @@ enum Kind {
     Coordinators,
     Users,
     Grants,
+    Policies,
     Audit,
     UserSettings,
     Catalogs,
@@ -231,7 +233,7 @@ impl SystemTable {
                 let reader = reader()?;
                 tokio::task::spawn_blocking(move || Ok(vec![rows(&catalog, &reader)?]))
             }
-            kind @ (Kind::Users | Kind::Grants | Kind::UserSettings) => {
+            kind @ (Kind::Users | Kind::Grants | Kind::Policies | Kind::UserSettings) => {
                 let reader = reader()?;
                 tokio::task::spawn_blocking(move || read_users(&catalog, kind, &reader))
             }
@@ -315,6 +317,7 @@ fn read_users(catalog: &Catalog, kind: Kind, reader: &Identity) -> Result<Vec<Re
             let settings = users.settings().into_iter().filter(|it| it.0.is_none_or(is_shown));
             rows::user_settings(&Vec::from_iter(settings))?
         }
+        Kind::Policies => rights::policies(catalog, reader)?,
         _ => rights::grants(catalog, reader)?,
     }])
 }

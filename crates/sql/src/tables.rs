@@ -76,7 +76,7 @@ pub use insertion::Insertion;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
 pub use load::{ChangedFiles, ChosenFiles, ForcedColumns, UploadedColumns};
-pub use modification::{Modification, Modifying, Verb};
+pub use modification::{Modification, Modifying, Verb, Verdicts};
 pub use options::{Options, extension, switch};
 pub use past::{read_retention, same_columns};
 pub use pinned::PinnedTable;

@@ -103,7 +103,12 @@ fn settings(backup: &BackedUpCatalog, old: &Table, new: &Arc<Table>) -> impl Ite
     let settings = backup.settings.get(&old.id).copied().unwrap_or_default();
     let retention = |it: Duration| Edit::Retention { table: new.clone(), retention: Some(it) };
     let auto_analyze = |wanted| Edit::AutoAnalyze { table: new.id, wanted };
-    settings.retention.map(retention).into_iter().chain(settings.auto_analyze.map(auto_analyze))
+    // Its policies are left behind with its grants, and default privileges must not show all its rows.
+    let entry = backup.contents.directory.entry_of(old).filter(|it| it.row_security.is_enabled);
+    let enable = crate::PolicyChange::Enable(true).into();
+    let guard = crate::DirectoryChange::Policies(new.definition.full_name(), enable);
+    let all = settings.retention.map(retention).into_iter();
+    all.chain(settings.auto_analyze.map(auto_analyze)).chain(entry.map(|_| Edit::Directory(guard)))
 }
 
 /// Gives the `new` table the files of the `old` one, with their deleted rows and their levels, and its

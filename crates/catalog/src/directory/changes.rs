@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::names::{BUILT_IN_SCHEMAS, PUBLIC_SCHEMA};
 use super::rights::denied;
 use super::{
-    Acl, AttachedCatalog, Directory, GrantAction, GrantChange, Index, Namespace, Need, Principal,
-    Privilege, QualifiedName, Reference, RelationEntry, RelationId, RelationKind, RoleId,
-    SchemaEntry, SchemaId, ViewLinks, is_temporary,
+    Acl, AttachedCatalog, Directory, GrantAction, GrantChange, Index, Namespace, Need,
+    PolicyChange, Principal, Privilege, QualifiedName, Reference, RelationEntry, RelationId,
+    RelationKind, RoleId, SchemaEntry, SchemaId, ViewLinks, is_temporary,
 };
 use crate::{FullNames, UserChange, check_name_length};
 
@@ -109,6 +109,7 @@ pub enum DirectoryChange {
     ForgetColumnGrants(QualifiedName),
     Attach(AttachedCatalog),
     Detach(String),
+    Policies(QualifiedName, Box<PolicyChange>),
     /// Makes the schema stand for a namespace, or an ordinary one again.
     SetNamespace {
         schema: String,
@@ -149,6 +150,7 @@ impl DirectoryChange {
             | Self::CreateIndex { table: name, .. }
             | Self::FollowColumn { table: name, .. }
             | Self::ForgetColumnGrants(name)
+            | Self::Policies(name, _)
             | Self::Materialize { table: name, .. }
             | Self::CommentOnRelation { name, .. } => std::slice::from_ref(name),
             Self::Grant(Object::Relation(name), _) if !self.withdraws_access() => {
@@ -215,7 +217,9 @@ impl Directory {
                 self.relation_mut(self.own(who, table)?.id).column_acls.clear();
             }
             FollowColumn { table, column, to } => {
-                self.follow_column(self.own(who, table)?.id, column, to)
+                let table = self.own(who, table)?.id;
+                self.check_no_policy_names(table, column)?;
+                self.follow_column(table, column, to)
             }
             CommentOnSchema { name, text } => {
                 self.schema_mut(self.own_schema(who, name)?.id).comment = checked_comment(text)?;
@@ -229,6 +233,7 @@ impl Directory {
                 }
             }
             Attach(catalog) => self.attach(who, catalog)?,
+            Policies(table, change) => self.change_policies(who, table, change)?,
             Detach(name) => self.detach(who, name)?,
             SetNamespace { schema, namespace } => self.set_namespace(who, schema, namespace)?,
             Grant(object, change) => return self.grant(who, object, change),
@@ -487,7 +492,7 @@ impl Directory {
         }
     }
 
-    /// The views that have lost a relation of this one's name read this one from now on.
+    /// The views and policies that have lost a relation of this one's name read this one from now on.
     pub(super) fn bind_waiting_views(&mut self, who: &Principal, id: RelationId) {
         let full = self.name_of(self.relation_by_id(id));
         self.replace_references(Reference::Bound(id), |view, reference| {
@@ -503,6 +508,10 @@ impl Directory {
     ) {
         for entry in self.relations.values_mut() {
             let view = entry.clone();
+            if view.row_security.references().any(|it| is_old(&view, it)) {
+                let own = Arc::make_mut(entry).row_security.references_mut();
+                own.filter(|it| is_old(&view, it)).for_each(|it| it.clone_from(&new));
+            }
             let RelationKind::View(links) = &view.kind else { continue };
             for (name, _) in links.references.iter().filter(|(_, it)| is_old(&view, it)) {
                 if let RelationKind::View(links) = &mut Arc::make_mut(entry).kind {
@@ -715,6 +724,7 @@ impl Directory {
                     "Use REASSIGN OWNED BY {name} TO … or DROP OWNED BY {name} first."
                 )));
         }
+        self.check_no_policy_binds(role, name)?;
         self.forget_defaults(role);
         self.revoke_everywhere(|it| it.grantee == role || it.grantor == role)?;
         self.roles.remove(&role);
@@ -736,7 +746,7 @@ impl RelationEntry {
         kind: RelationKind,
     ) -> Self {
         let (name, acl) = (name.into(), Acl::of_owner(owner, Privilege::OF_RELATIONS));
-        let (column_acls, comment, column_comments, companion) = Default::default();
+        let (column_acls, comment, column_comments, companion, row_security) = Default::default();
         Self {
             id,
             schema,
@@ -748,6 +758,7 @@ impl RelationEntry {
             comment,
             column_comments,
             companion,
+            row_security,
         }
     }
 }

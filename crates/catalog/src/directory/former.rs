@@ -104,6 +104,7 @@ impl Directory {
             column_acls,
             // The query of a materialized view has gone with it.
             companion: None,
+            row_security: rights.row_security,
             ..former.table.clone()
         });
         for mut entry in former.indexes.iter().cloned() {

@@ -353,6 +353,7 @@ impl Directory {
     /// Whether `who` can name the relation and read all of it, so that nothing about it is a secret.
     pub fn is_open_to(&self, who: &Principal, relation: &RelationEntry) -> bool {
         self.allows(who, relation, Need::Privilege(Privilege::Select))
+            && !relation.has_policies_for(who)
             && self.authorize_schema(who, self.schema_of(relation), Privilege::Usage).is_ok()
     }
 

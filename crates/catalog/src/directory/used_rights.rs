@@ -13,6 +13,8 @@ pub struct UsedRight {
     pub relation: RelationId,
     /// The only columns that could be read then. `None` stands for all.
     pub columns: Option<Vec<String>>,
+    /// Those of the table, if they bound the reader then.
+    pub policies: Option<super::RowSecurity>,
 }
 
 impl Directory {
@@ -20,7 +22,7 @@ impl Directory {
     /// is passed over. The error names none, since a view may hide it.
     pub fn check_still_held(&self, actor: &Actor, rights: &[UsedRight]) -> Result<()> {
         let reader = self.principal(&Actor { has_temporary_relations: false, ..actor.clone() })?;
-        let is_held = |UsedRight { through, relation, columns }: &UsedRight| {
+        let is_held = |UsedRight { through, relation, columns, policies }: &UsedRight| {
             let Some(relation) = self.relations.get(relation) else { return true };
             let owner = through.map(|role| self.principal_beside(&reader, role));
             let who = owner.as_ref().unwrap_or(&reader);
@@ -30,6 +32,8 @@ impl Directory {
             let schema = || self.authorize_schema(who, self.schema_of(relation), Privilege::Usage);
             self.allows(who, relation, Need::OnSomeColumn(Privilege::Select))
                 && self.granted_columns(who, relation, Privilege::Select).is_none_or(has_columns)
+                && (!relation.has_policies_for(who)
+                    || policies.as_ref() == Some(&relation.row_security))
                 && (through.is_some() || schema().is_ok())
         };
         if rights.iter().all(is_held) {

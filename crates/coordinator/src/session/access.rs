@@ -58,6 +58,7 @@ impl Command {
             | CreateMaterialized(_)
             | Fill(_)
             | Ddl(_)
+            | Policy(_)
             | AlterColumns
             | Restore(_)
             | SetStatistics

@@ -11,6 +11,7 @@ pub mod load;
 pub mod maintenance;
 mod materialized;
 pub mod parking;
+pub mod policy;
 pub mod prepare;
 pub mod restore_backup;
 pub mod vacuum;

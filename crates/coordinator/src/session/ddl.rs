@@ -27,8 +27,7 @@ use serde::{Deserialize, Serialize};
 use self::context::Notice;
 pub(super) use self::context::{Context, ObjectKind};
 pub(super) use self::drop::Drop;
-use self::words::Role;
-pub(super) use self::words::Words;
+pub(super) use self::words::{Role, Words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Ddl {

@@ -7,6 +7,7 @@ mod materialized;
 mod modification;
 mod once;
 mod past;
+mod policies;
 mod rounding;
 mod write;
 

@@ -3,7 +3,9 @@
 //!
 //! A name in the query itself is looked up along `search_path`, and needs the user's rights. A name in
 //! a view means the relation that it meant when the view was made, and needs the rights that the
-//! view's owner has now.
+//! view's owner has now. A name in a policy needs the rights of whoever the policy binds.
+
+mod policies;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -16,13 +18,15 @@ use pivotwell_catalog::{
     RelationKind, UsedRight, ViewLinks, WrittenName, conflict,
 };
 use pivotwell_dialect::{
-    Found, Meaning, ReadColumn, Relations, StoredView, UsedRelations, no_past_of,
+    Found, Meaning, PolicySource, ReadColumn, Relations, RowUse, StoredView, UsedRelations,
+    no_past_of,
 };
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::system::SYSTEM;
 use pivotwell_sql::tables::remote::RemoteTables;
 use pivotwell_sql::tables::same_columns;
 
+use self::policies::row_filter;
 use super::pg_catalog::names as built_in;
 
 /// By the full name of each view, the id of its query.
@@ -97,8 +101,12 @@ impl<'a> Resolver<'a> {
         who: &Principal,
         relation: &RelationEntry,
         schema: String,
+        row_use: RowUse,
     ) -> Result<Meaning> {
+        // No row of the table is read for it.
+        let is_verdict = matches!(row_use, RowUse::Verdict(_));
         match self.target.get() {
+            _ if is_verdict => {}
             Some(id)
                 if std::ptr::eq(who, self.reader) && relation.kind == RelationKind::Table(id) =>
             {
@@ -106,8 +114,13 @@ impl<'a> Resolver<'a> {
             }
             _ => self.directory.authorize(who, relation, Need::OnSomeColumn(Privilege::Select))?,
         }
-        let granted_columns = self.directory.granted_columns(who, relation, Privilege::Select);
-        self.note_right(who, relation, granted_columns.clone());
+        let granted_columns = self
+            .directory
+            .granted_columns(who, relation, Privilege::Select)
+            .filter(|_| !is_verdict);
+        if !is_verdict {
+            self.note_right(who, relation, granted_columns.clone());
+        }
         let found = Found {
             full_name: self.directory.name_of(relation).to_string(),
             schema,
@@ -119,18 +132,26 @@ impl<'a> Resolver<'a> {
             return Err(conflict(&self.outermost.borrow()));
         }
         match &relation.kind {
-            RelationKind::Table(id) => Ok(Meaning::Table(found, *id)),
+            RelationKind::Table(id) => {
+                Ok(Meaning::Table(found, *id, row_filter(&self.directory, who, relation, row_use)?))
+            }
             RelationKind::View(links) => Ok(Meaning::View(found, self.stored_view(links)?)),
             RelationKind::Index(_) => {
                 let message = format!("\"{}\" is an index", found.full_name);
-                Err(Error::new(pivotwell_protocol::SqlState::WRONG_OBJECT_TYPE, message))
+                Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
             }
         }
     }
 
     fn note_right(&self, who: &Principal, relation: &RelationEntry, columns: Option<Vec<String>>) {
         let through = (!std::ptr::eq(who, self.reader)).then_some(who.role);
-        self.rights.borrow_mut().push(UsedRight { through, relation: relation.id, columns });
+        let policies = relation.has_policies_for(who).then(|| relation.row_security.clone());
+        self.rights.borrow_mut().push(UsedRight {
+            through,
+            relation: relation.id,
+            columns,
+            policies,
+        });
     }
 
     fn stored_view(&self, links: &ViewLinks) -> Result<StoredView> {
@@ -164,11 +185,15 @@ impl<'a> Resolver<'a> {
 }
 
 impl Relations for Resolver<'_> {
-    fn resolve(&self, schema: Option<&str>, name: &str, within: Option<&str>) -> Result<Meaning> {
+    fn resolve(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        within: Option<&str>,
+        row_use: RowUse,
+    ) -> Result<Meaning> {
         if is_built_in(schema, name) {
-            return Ok(
-                built_in::view(schema, name).map_or(Meaning::BuiltInTable, Meaning::BuiltInView)
-            );
+            return Ok(built_in(schema, name));
         }
         let (written, missing) = (written(schema, name), |error| self.unless_promised(name, error));
         let Some(within) = within else {
@@ -178,7 +203,7 @@ impl Relations for Resolver<'_> {
                 found.inspect_err(|_| self.unknown.set(Some(written.clone()))).map_err(missing)?;
             let full = self.directory.name_of(relation);
             self.full_names.borrow_mut().insert(written, full.clone());
-            return self.read_as(self.reader, relation, full.schema);
+            return self.read_as(self.reader, relation, full.schema, row_use);
         };
         let (view, links) = self.view(within)?;
         let (relation, then) = self.directory.find_in_view(links, &written).map_err(missing)?;
@@ -186,10 +211,36 @@ impl Relations for Resolver<'_> {
             &self.directory.principal_beside(self.reader, view.owner),
             relation,
             then.schema,
+            row_use,
         )
     }
 
-    /// Today's rights apply. A grant on a column covers it only as far back as it was the same column.
+    fn resolve_in_policy(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        within: Option<&str>,
+        sources: &[PolicySource],
+    ) -> Result<Meaning> {
+        if is_built_in(schema, name) {
+            return Ok(built_in(schema, name));
+        }
+        let source =
+            sources.iter().find(|it| (it.written.0.as_deref(), &*it.written.1) == (schema, name));
+        // The policy's own table is the only one that is no source.
+        let source = source.ok_or_else(|| {
+            let message = format!("infinite recursion detected in policy for relation \"{name}\"");
+            Error::new(SqlState::INVALID_OBJECT_DEFINITION, message)
+        })?;
+        let full = QualifiedName::from_text(&source.full_name);
+        let owner = within.map(|it| self.view(it)).transpose()?.map(|(view, _)| view.owner);
+        let who = owner
+            .map_or(self.reader.clone(), |it| self.directory.principal_beside(self.reader, it));
+        let relation = self.directory.relation(&full)?;
+        self.read_as(&who, relation, schema.map_or(full.schema, String::from), RowUse::Select)
+    }
+
+    /// Today's rights and policies apply. A grant or a condition on a column covers it only as far back as it was the same column.
     fn resolve_past(&self, schema: Option<&str>, name: &str, time: i64) -> Result<Meaning> {
         if is_built_in(schema, name) {
             return Err(no_past_of("of a system table"));
@@ -204,12 +255,25 @@ impl Relations for Resolver<'_> {
         let mut granted_columns =
             self.directory.granted_columns(self.reader, relation, Privilege::Select);
         self.note_right(self.reader, relation, granted_columns.clone());
-        if let Some(granted) = &mut granted_columns {
+        let filter = row_filter(&self.directory, self.reader, relation, RowUse::Select)?;
+        if granted_columns.is_some() || filter.is_some() {
             let versions = self.tables.past_table(&past)?;
             let same = same_columns(versions.each_ref().map(|(table, layout)| (table, layout)));
-            granted.retain(|it| same.contains(it));
+            granted_columns.iter_mut().for_each(|all| all.retain(|it| same.contains(it)));
+            let mut named = filter.iter().flatten().flatten().flat_map(|it| &it.columns);
+            if !named.all(|it| same.contains(it)) {
+                let message =
+                    format!("the policies of table {} cannot be applied as of then", past.table);
+                return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_detail(
+                    "They name a column that has been added, renamed or replaced since.",
+                ));
+            }
         }
-        Ok(Meaning::Table(Found { full_name: past.to_string(), schema, granted_columns }, id))
+        Ok(Meaning::Table(
+            Found { full_name: past.to_string(), schema, granted_columns },
+            id,
+            filter,
+        ))
     }
 
     fn is_open(&self, schema: Option<&str>, name: &str, within: &str) -> bool {
@@ -229,6 +293,10 @@ impl Relations for Resolver<'_> {
 /// name is looked for in `pg_catalog` first. So the text of a query says where it runs.
 pub fn is_built_in(schema: Option<&str>, name: &str) -> bool {
     schema == Some(SYSTEM) || built_in::has(schema, name)
+}
+
+fn built_in(schema: Option<&str>, name: &str) -> Meaning {
+    built_in::view(schema, name).map_or(Meaning::BuiltInTable, Meaning::BuiltInView)
 }
 
 fn written(schema: Option<&str>, name: &str) -> WrittenName {

@@ -11,6 +11,7 @@ pub(super) mod maintenance;
 pub(super) mod materialized;
 mod missing;
 mod one_row;
+pub(super) mod policy;
 pub(super) mod prepared;
 pub(super) mod restore;
 mod utility;
@@ -32,6 +33,7 @@ use self::copy_out::CopyOptions;
 use self::create_view::CreateView;
 use self::maintenance::Maintenance;
 use self::materialized::Filling;
+use self::policy::PolicyStatement;
 use self::prepared::Prepared;
 use self::restore::Restore;
 use self::vacuum::Vacuum;
@@ -73,6 +75,7 @@ pub(super) enum Command {
     Describe(Box<Statement>),
     CreateExternal,
     Attach(Box<Attachment>),
+    Policy(Box<PolicyStatement>),
     /// `ALTER TABLE … SET (…)`.
     SetStatistics,
     /// `ALTER TABLE` for columns and keys, which may write the table again.
@@ -226,6 +229,9 @@ impl Statement {
             let text = if may_hold_password { command.tag().into() } else { piece.text.into() };
             let command = Command::Ddl(command.into());
             return Ok(Self::unwritten(text, command));
+        }
+        if let Some(policy) = policy::parse(&piece)? {
+            return Ok(Self::new(&piece, Command::Policy(policy.into())));
         }
         if let Some(attachment) = attach::parse(&piece.tokens)? {
             return Ok(Self::new(&piece, Command::Attach(attachment.into())));

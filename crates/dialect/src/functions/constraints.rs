@@ -16,8 +16,8 @@ use super::{
 };
 use crate::error::raise;
 
-pub const ALL: [&Function; 6] =
-    [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_CHANGE, &CHECK_ROW, &CHECK_UNIQUE];
+pub const ALL: [&Function; 7] =
+    [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_CHANGE, &CHECK_POLICY, &CHECK_ROW, &CHECK_UNIQUE];
 
 /// `__fit_length(text, characters)` is the text. Only spaces may be cut off to make it fit.
 pub static FIT_LENGTH: Function = LazyLock::new(|| {
@@ -118,6 +118,22 @@ pub static CHECK_ROW: Function = LazyLock::new(|| {
                 Err(failure(SqlState::CHECK_VIOLATION, args[2].as_string_view().value(row)))
             }
             None => Ok(args[0].clone()),
+        },
+    );
+    Definition { is_strict: false, ..definition }.build()
+});
+
+/// `__check_policy(value, passes)` is the value, or fails with 42501 for a row that does not pass.
+pub static CHECK_POLICY: Function = LazyLock::new(|| {
+    let definition = Definition::new(
+        "__check_policy",
+        |types| Some(vec![types.first()?.clone(), DataType::Boolean]),
+        |types| Ok(types[0].clone()),
+        |args, _| match args[1].as_boolean().true_count() == args[1].len() {
+            true => Ok(args[0].clone()),
+            false => {
+                Err(failure(SqlState::INSUFFICIENT_PRIVILEGE, crate::barrier::POLICY_VIOLATION))
+            }
         },
     );
     Definition { is_strict: false, ..definition }.build()

@@ -92,10 +92,10 @@ pub fn select(plan: LogicalPlan, wanted: &DFSchema, read: &[ReadColumn]) -> Plan
 }
 
 /// [`select`], for a plan whose columns all have one qualifier.
-pub fn hold_to(plan: LogicalPlan, wanted: &Schema) -> Planned<LogicalPlan> {
+pub fn hold_to(plan: LogicalPlan, wanted: &Schema, read: &[ReadColumn]) -> Planned<LogicalPlan> {
     let table = plan.schema().iter().next().and_then(|(table, _)| table.cloned());
     let fields = wanted.fields().iter().map(|field| (table.clone(), field.clone()));
-    select(plan, &DFSchema::new_with_metadata(fields.collect(), Default::default())?, &[])
+    select(plan, &DFSchema::new_with_metadata(fields.collect(), Default::default())?, read)
 }
 
 /// Exactly the columns that a view was made with, of the plan of its query.
@@ -103,7 +103,7 @@ pub fn of_view(plan: LogicalPlan, view: &StoredView) -> Planned<LogicalPlan> {
     let names = column_names(&plan).into_iter().map(Column::new_unqualified);
     let values = columns(plan.schema()).into_iter().zip(names);
     let values = values.map(|(value, name)| named(value, &name)).collect();
-    hold_to(project(plan, values)?, &view.columns)
+    hold_to(project(plan, values)?, &view.columns, &[])
 }
 
 /// Fails if the rows of a view's `plan` depend on a lost column.

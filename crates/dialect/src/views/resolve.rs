@@ -11,24 +11,39 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Ident, ObjectName, Query, TableAlias, TableFactor, VisitorMut,
+    Expr, Ident, ObjectName, Query, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
 
 use super::past::{no_past_of, time_of};
+use super::policies::{self, PolicyCondition, PolicySource, RowFilter, RowUse, VERDICT};
 use super::{STAND_INS, StoredView, is_among, parse_view, relations_in, table_name};
 use crate::barrier::conceal;
 use crate::error::position;
 use crate::names::numbered;
 use crate::syntax::name_with_queries_within;
-use crate::{SCHEMA, limits};
+use crate::{SCHEMA, limits, quote_identifier};
 
 /// What a name in `FROM` means, given its schema if one is written. `within` is the full name of the
 /// view whose query has it.
 pub trait Relations {
     /// Fails unless the user, or the owner of the view `within`, may read it.
-    fn resolve(&self, schema: Option<&str>, name: &str, within: Option<&str>) -> Result<Meaning>;
+    fn resolve(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        within: Option<&str>,
+        row_use: RowUse,
+    ) -> Result<Meaning>;
+    /// The same in a policy's condition, which has these `sources`.
+    fn resolve_in_policy(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        within: Option<&str>,
+        sources: &[PolicySource],
+    ) -> Result<Meaning>;
     /// The same for a table as of a time, in microseconds. Only the query itself can name one.
     fn resolve_past(&self, schema: Option<&str>, name: &str, time: i64) -> Result<Meaning>;
     /// Whether nothing about it need be hidden from the user. False in doubt.
@@ -40,8 +55,9 @@ pub enum Meaning {
     BuiltInTable,
     /// One of `pg_catalog`'s. It hides nothing, and is written out in its reader's query.
     BuiltInView(&'static str),
-    /// With the id by which the caller knows that it has pinned the right one.
-    Table(Found, i64),
+    /// With the id by which the caller knows that it has pinned the right one, and with its policies if any bind
+    /// the reader.
+    Table(Found, i64, Option<RowFilter>),
     View(Found, StoredView),
 }
 
@@ -77,13 +93,31 @@ pub(super) struct Named {
 pub(super) struct Use {
     pub name: String,
     pub stand_in: String,
-    pub view: StoredView,
+    pub body: Body,
     pub query: Box<Query>,
     pub named: Vec<Named>,
     /// It names something that the reader may not read.
     pub hides: bool,
     /// It or a view around it hides.
     pub is_hidden: bool,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Body {
+    View(StoredView),
+    /// It filters or judges the table of its name.
+    Policies {
+        conditions: Vec<PolicyCondition>,
+        is_verdict: bool,
+    },
+}
+
+/// A view or a table whose query or policies are being searched.
+struct Enclosing {
+    name: String,
+    is_hidden: bool,
+    /// Those of the condition at hand, if it is a table.
+    sources: Option<Vec<PolicySource>>,
 }
 
 impl UsedRelations {
@@ -103,7 +137,8 @@ impl UsedRelations {
 
     /// The full names of the views.
     pub fn view_names(&self) -> Vec<String> {
-        self.views.iter().map(|it| it.name.clone()).collect()
+        let views = self.views.iter().filter(|it| matches!(it.body, Body::View(_)));
+        views.map(|it| it.name.clone()).collect()
     }
 
     /// The queries of the views, each with whether it is hidden from the reader.
@@ -124,8 +159,8 @@ struct Resolver<'a> {
     used: UsedRelations,
     /// The names that the `WITH` queries of that query have got.
     with_queries: Vec<String>,
-    /// The views that are being searched, outermost first, each with whether it is hidden.
-    enclosing: Vec<(String, bool)>,
+    /// Outermost first.
+    enclosing: Vec<Enclosing>,
     /// The stand-ins that serve every use of a view, by its name and whether it is in a hidden one.
     reusable: HashMap<(String, bool), String>,
     /// How many tables and `SELECT`s are behind each stand-in.
@@ -175,11 +210,79 @@ impl<'a> Resolver<'a> {
     }
 
     fn is_in_hidden(&self) -> bool {
-        self.enclosing.last().is_some_and(|(_, is_hidden)| *is_hidden)
+        self.enclosing.last().is_some_and(|it| it.is_hidden)
+    }
+
+    /// The view whose owner's rights apply. Policies have no rights of their own.
+    fn within(&self) -> Option<&str> {
+        self.enclosing.iter().rfind(|it| it.sources.is_none()).map(|it| &*it.name)
+    }
+
+    /// The stand-in for the table of this name and `id`, under its policies.
+    fn guarded(
+        &mut self,
+        name: &str,
+        id: i64,
+        filter: RowFilter,
+        is_verdict: bool,
+    ) -> Result<String> {
+        let mut tables = self.enclosing.iter().rev().take_while(|it| it.sources.is_some());
+        if tables.any(|it| it.name == name) {
+            let message = format!("infinite recursion detected in policy for relation \"{name}\"");
+            return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+        }
+        let (is_hidden, mut named, mut size) = (!is_verdict || self.is_in_hidden(), Vec::new(), 1);
+        let mut lists = Vec::new();
+        for any in &filter {
+            let mut list = Vec::new();
+            for condition in any {
+                let (mut query, with) =
+                    self.parse(&format!("SELECT 1 WHERE ({}\n)", condition.sql))?;
+                let sources = Some(condition.sources.clone());
+                self.enclosing.push(Enclosing { name: name.into(), is_hidden, sources });
+                let found = self.descend(&mut query, with);
+                self.enclosing.pop();
+                let (own_size, own_named) = found.map_err(Error::unlocated)?;
+                size += own_size;
+                named.extend(own_named);
+                list.extend(query.body.as_select().and_then(|it| it.selection.clone()));
+            }
+            lists.push(list);
+        }
+        self.used.tables.entry(name.into()).or_insert((id, true)).1 &= is_hidden;
+        named.push(Named { full_name: name.into(), stand_in: None, granted_columns: None });
+
+        let conditions = filter.concat();
+        let qualifying = conditions.iter().find(|it| it.words.contains(&it.alias));
+        let [table, alias] = [name, qualifying.map_or(name, |it| &it.alias)].map(quote_identifier);
+        let mut query = parse_view(&format!("SELECT * FROM {SCHEMA}.{table} AS {alias}"))?;
+        let SetExpr::Select(select) = &mut *query.body else {
+            return Err(Error::internal("the query for policies selects nothing"));
+        };
+        match policies::combined(lists) {
+            passes if is_verdict => {
+                let (expr, alias) =
+                    (Expr::IsTrue(Expr::Nested(passes.into()).into()), VERDICT.into());
+                select.projection = vec![SelectItem::ExprWithAlias { expr, alias }];
+            }
+            passes => select.selection = Some(passes),
+        }
+        let stand_in = numbered(name, self.used.views.len() + 1);
+        self.sizes.insert(stand_in.clone(), size);
+        self.used.views.push(Use {
+            name: name.into(),
+            stand_in: stand_in.clone(),
+            body: Body::Policies { conditions, is_verdict },
+            query,
+            named,
+            hides: !is_verdict,
+            is_hidden,
+        });
+        Ok(stand_in)
     }
 
     fn stand_in(&mut self, name: &str, view: StoredView) -> Result<String> {
-        if self.enclosing.iter().any(|(enclosing, _)| enclosing == name) {
+        if self.enclosing.iter().any(|it| it.name == name) {
             let message = format!("view \"{name}\" is defined in terms of itself");
             return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
@@ -195,7 +298,7 @@ impl<'a> Resolver<'a> {
             })
         });
         let is_hidden = hides || is_in_hidden;
-        self.enclosing.push((name.into(), is_hidden));
+        self.enclosing.push(Enclosing { name: name.into(), is_hidden, sources: None });
         let found = self.descend(&mut query, with);
         self.enclosing.pop();
         let (size, named) =
@@ -210,7 +313,7 @@ impl<'a> Resolver<'a> {
         self.used.views.push(Use {
             name,
             stand_in: stand_in.clone(),
-            view,
+            body: Body::View(view),
             query,
             named,
             hides,
@@ -223,12 +326,17 @@ impl<'a> Resolver<'a> {
         &self,
         written: &ObjectName,
         time: Option<i64>,
+        row_use: RowUse,
     ) -> Result<(Option<String>, String, Meaning)> {
-        let within = self.enclosing.last().map(|(view, _)| &**view);
+        let (within, sources) =
+            (self.within(), self.enclosing.last().and_then(|it| it.sources.as_ref()));
         let found = match table_name(written) {
             Some((schema, name)) if schema.as_deref() != Some(STAND_INS) => match time {
                 Some(time) => self.relations.resolve_past(schema.as_deref(), &name, time),
-                None => self.relations.resolve(schema.as_deref(), &name, within),
+                None if let Some(sources) = sources => {
+                    self.relations.resolve_in_policy(schema.as_deref(), &name, within, sources)
+                }
+                None => self.relations.resolve(schema.as_deref(), &name, within, row_use),
             }
             .map(|it| (schema, name, it)),
             _ => Err(Error::new(
@@ -241,9 +349,13 @@ impl<'a> Resolver<'a> {
     }
 
     fn replace(&mut self, table: &mut TableFactor) -> Result<()> {
-        let TableFactor::Table { name, alias, args: None, sample, version, .. } = table else {
+        let TableFactor::Table { name, alias, args: None, sample, version, partitions, .. } = table
+        else {
             return Ok(());
         };
+        let row_use = RowUse::take(partitions)
+            .inspect(|_| self.has_replaced = true)
+            .unwrap_or(RowUse::Select);
         self.draws += usize::from(sample.is_some());
         let time = version
             .take()
@@ -256,7 +368,7 @@ impl<'a> Resolver<'a> {
         if is_among(name, &self.with_queries) {
             return time.map_or(Ok(()), |_| Err(no_past_of("of a WITH query")));
         }
-        let (written_schema, own, meaning) = self.look_up(name, time)?;
+        let (written_schema, own, meaning) = self.look_up(name, time, row_use)?;
         let quoted = |name: &str| Ident::with_quote('"', name);
         let as_written = |at: Option<&str>| TableAlias {
             explicit: true,
@@ -274,7 +386,12 @@ impl<'a> Resolver<'a> {
                 self.has_replaced = true;
                 return Ok(());
             }
-            Meaning::Table(found, id) => {
+            Meaning::Table(found, id, Some(filter)) => {
+                let is_verdict = matches!(row_use, RowUse::Verdict(_));
+                let stand_in = self.guarded(&found.full_name, id, filter, is_verdict)?;
+                (found, Some(stand_in))
+            }
+            Meaning::Table(found, id, None) => {
                 let is_hidden = self.is_in_hidden();
                 self.used.tables.entry(found.full_name.clone()).or_insert((id, true)).1 &=
                     is_hidden;

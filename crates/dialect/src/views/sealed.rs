@@ -1,10 +1,11 @@
 //! Plans each view by itself, and hands it to its reader as a table that cannot be looked into.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
     MemorySchemaProvider, SchemaProvider, Session, TableProvider,
@@ -23,7 +24,8 @@ use datafusion::sql::sqlparser::ast::{self, Query};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::PlanWalks;
 
-use super::resolve::{Named, Use};
+use super::policies::VERDICT;
+use super::resolve::{Body, Named, Use};
 use super::{ReadColumn, STAND_INS, StoredView, UsedRelations, columns};
 use crate::barrier::{self, conceal};
 use crate::{CATALOG, SCHEMA, WRITTEN_IN, to_error, written_in};
@@ -88,8 +90,33 @@ impl SealedViews {
         Ok(columns)
     }
 
+    /// That of policies has its table's columns as they are now.
+    async fn view_of<'a>(
+        &self,
+        state: &SessionState,
+        used: &'a Use,
+    ) -> Result<Cow<'a, StoredView>> {
+        let (conditions, is_verdict) = match &used.body {
+            Body::View(view) => return Ok(Cow::Borrowed(view)),
+            Body::Policies { conditions, is_verdict } => (conditions, *is_verdict),
+        };
+        let now = self.columns_of(state, &used.named).await?;
+        let columns_of = |name: &str| now.get(name).map(|it| &**it);
+        let table =
+            columns_of(&used.name).ok_or_else(|| Error::internal("policies have no table"))?;
+        conditions.iter().try_for_each(|it| it.check_columns(table, columns_of))?;
+        let fields = match is_verdict {
+            true => vec![Field::new(VERDICT, DataType::Boolean, true)].into(),
+            false => table.fields().clone(),
+        };
+        let origin = conditions.first().map(|it| (WRITTEN_IN.into(), it.origin.clone()));
+        let columns = Arc::new(Schema::new_with_metadata(fields, origin.into_iter().collect()));
+        Ok(Cow::Owned(StoredView { query: String::new(), columns, reads: BTreeMap::new() }))
+    }
+
     async fn plan_view(&self, state: &SessionState, used: &Use) -> Result<SealedView> {
-        let Use { name, view, query, named, hides, .. } = used;
+        let Use { name, query, named, hides, .. } = used;
+        let view = &*self.view_of(state, used).await?;
         let own = self.state_for(state, named, &view.reads).await.map_err(to_error)?;
         let planned = crate::plan(&own, as_statement(query.clone())).await;
         let plan = match planned {
@@ -221,7 +248,8 @@ fn unseal(plan: LogicalPlan) -> Planned<LogicalPlan> {
         let name = scan.table_name.clone();
         let plan = match source {
             Source::View(plan) => {
-                let plan = columns::hold_to(Arc::unwrap_or_clone(plan), &scan.source.schema())?;
+                let plan =
+                    columns::hold_to(Arc::unwrap_or_clone(plan), &scan.source.schema(), &read)?;
                 LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(plan.into(), name)?)
             }
             Source::Table(table) => {

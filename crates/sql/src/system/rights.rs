@@ -1,9 +1,9 @@
-//! `system.grants` and `system.audit`, and whose tables the other system tables show.
+//! `system.grants`, `system.policies` and `system.audit`, and whose tables the other system tables show.
 
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
-use pivotwell_catalog::{AuditEntry, Catalog, Grant, QualifiedName, Table};
+use pivotwell_catalog::{AuditEntry, Catalog, Grant, Policy, QualifiedName, Table};
 use pivotwell_protocol::{Identity, Result};
 
 use super::rows::Columns;
@@ -62,6 +62,35 @@ pub fn grant_rows(rows: &[GrantRow]) -> Result<RecordBatch> {
         .text("privilege", |it| Some(it.grant.privilege.to_string()))
         .text("grantor", |it| Some(it.grantor))
         .flag("is_grantable", |it| it.grant.is_grantable)
+        .finish()
+}
+
+/// With its table, and the names of its roles.
+type PolicyRow<'a> = (QualifiedName, &'a Policy, String);
+
+/// Those of the tables that `reader` owns. A condition may have constants that others must not learn.
+pub fn policies(catalog: &Catalog, reader: &Identity) -> Result<RecordBatch> {
+    let directory = catalog.directory()?;
+    let (who, mut rows) = (directory.principal(&reader.clone().into())?, Vec::new());
+    for table in directory.visible(&who).filter(|it| who.acts_for(it.owner)) {
+        rows.extend(table.row_security.policies.iter().map(|policy| {
+            let roles = Vec::from_iter(policy.roles.iter().map(|it| directory.role_name(*it)));
+            (directory.name_of(table), policy, roles.join(", "))
+        }));
+    }
+    policy_rows(&rows)
+}
+
+pub fn policy_rows(rows: &[PolicyRow]) -> Result<RecordBatch> {
+    Columns::of(rows)
+        .text("schema_name", |it| Some(&it.0.schema))
+        .text("table_name", |it| Some(&it.0.name))
+        .text("name", |it| Some(&it.1.name))
+        .flag("is_permissive", |it| it.1.is_permissive)
+        .text("roles", |it| Some(&it.2))
+        .text("command", |it| Some(it.1.command.map_or("ALL".into(), |it| it.to_string())))
+        .text("using_condition", |it| Some(&it.1.using.as_ref()?.text.sql))
+        .text("check_condition", |it| Some(&it.1.check.as_ref()?.text.sql))
         .finish()
 }
 

@@ -152,6 +152,12 @@ impl Insertion {
         self.layout.checks.iter().map(condition).collect()
     }
 
+    /// The column that carries the checks of a row. Of a plain one, nothing is known that their call could hide.
+    pub(super) fn carrier(&self) -> usize {
+        let mut types = self.table.definition.schema.fields().iter().map(|it| it.data_type());
+        types.position(|it| it.is_integer() || it.is_temporal()).unwrap_or(0)
+    }
+
     /// `rows`, which fail if they break a check. The table's columns are theirs from `first` on. If only some
     /// rows are stored, `is_stored` says which.
     pub fn check_rows(
@@ -169,9 +175,7 @@ impl Insertion {
             let at = table.schema.index_of(&part.try_as_col()?.name).ok()?;
             Some(self.as_declared(all[first + at].clone(), at))
         };
-        // One column carries the checks. Of a plain one, nothing is known that the call could hide.
-        let mut types = table.schema.fields().iter().map(|it| it.data_type());
-        let at = first + types.position(|it| it.is_integer() || it.is_temporal()).unwrap_or(0);
+        let at = first + self.carrier();
         let mut carrier = all[at].clone();
         for (check, condition) in self.layout.checks.iter().zip(conditions) {
             let holds = replace(condition, value).and_then(|it| only_if(is_stored, it));

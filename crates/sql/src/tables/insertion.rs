@@ -175,6 +175,11 @@ impl Insertion {
         }
     }
 
+    /// Whether its table is being created.
+    pub fn is_into_new(&self) -> bool {
+        self.table.id == UNSAVED
+    }
+
     /// Of the columns that the query fills, in its order.
     pub fn column_types(&self) -> Vec<(DataType, BaseType)> {
         let fields = self.positions.iter().map(|&at| self.field(at));

@@ -5,11 +5,12 @@
 //! 1. [`syntax`] makes a `SELECT` of all the statement's expressions, with the table first in its `FROM`, and a
 //!    list of [`Action`]s. The query is bound like any other, so names and rights are those of a `SELECT`.
 //! 2. [`plan`] adds what no statement can name, each row's position and its old values, and applies the actions.
-//! 3. [`keys`] keeps the table's keys unique.
+//! 3. [`keys`] keeps the table's keys unique, and [`verdicts`] holds its rows to its policies.
 
 mod keys;
 mod plan;
 mod syntax;
+mod verdicts;
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,7 @@ use pivotwell_executor::compile::changes::ChangeColumns;
 use pivotwell_protocol::{Error, SqlState};
 use serde::{Deserialize, Serialize};
 
+pub use self::verdicts::Verdicts;
 use super::Insertion;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -50,6 +50,19 @@ impl<'a> Words<'a> {
         self.rest.first() == Some(wanted) && self.rest.split_off_first().is_some()
     }
 
+    /// Passes a pair of brackets. Returns the tokens inside, and how many of the statement's follow those.
+    pub fn inside_brackets(&mut self) -> Result<(&'a [Token], usize)> {
+        let mut depth = 0;
+        let end = self.rest.iter().position(|token| {
+            depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+            depth <= 0
+        });
+        let end = end.filter(|it| *it > 1).ok_or_else(|| self.error())?;
+        let inside = &self.rest[1..end];
+        self.rest = &self.rest[end + 1..];
+        Ok((inside, self.rest.len() + 1))
+    }
+
     pub fn is_at_end(&self) -> bool {
         self.rest.is_empty()
     }

@@ -191,6 +191,8 @@ fn database() -> Columns {
 
 fn classes(snapshot: &Snapshot) -> Columns {
     let all = || snapshot.relations.values();
+    let row_security =
+        || all().map(|it| Some(&snapshot.entry(it).filter(|_| it.key.is_none())?.row_security));
     let kind_and_method = |relation: &Relation| match relation {
         Relation { key: Some(_), .. } => ("i", BTREE),
         Relation { is_view: true, .. } => ("v", 0),
@@ -215,6 +217,11 @@ fn classes(snapshot: &Snapshot) -> Columns {
             })),
         ),
         ("relacl", rights::of_relations(snapshot)),
+        ("relrowsecurity", numbers(row_security().map(|it| it.is_some_and(|it| it.is_enabled)))),
+        (
+            "relforcerowsecurity",
+            numbers(row_security().map(|it| it.is_some_and(|it| it.is_forced))),
+        ),
         ("relispopulated", numbers([true])),
         ("relreplident", texts(["d"])),
     ]

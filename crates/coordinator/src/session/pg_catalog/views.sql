@@ -3,9 +3,16 @@
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relowner) AS tableowner,
        NULL::text AS tablespace, c.relhasindex AS hasindexes, false AS hasrules,
-       false AS hastriggers, false AS rowsecurity
+       false AS hastriggers, c.relrowsecurity AS rowsecurity
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_policies AS
+SELECT schema_name AS schemaname, table_name AS tablename, name AS policyname,
+       CASE WHEN is_permissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive,
+       string_to_array(roles, ', ') AS roles, command AS cmd, using_condition AS qual,
+       check_condition AS with_check
+FROM system.policies;
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT n.nspname AS schemaname, c.relname AS viewname, pg_get_userbyid(c.relowner) AS viewowner,
@@ -33,11 +40,6 @@ SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, c.reltuples::bigint A
        0 AS n_dead_tup
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'r' AND n.nspname NOT IN ('pg_catalog', 'system');
-
-CREATE VIEW pg_catalog.pg_policies AS
-SELECT '' AS schemaname, '' AS tablename, '' AS policyname, '' AS permissive,
-       NULL::text[] AS roles, '' AS cmd, '' AS qual, '' AS with_check
-WHERE false;
 
 CREATE VIEW pg_catalog.pg_sequences AS
 SELECT '' AS schemaname, '' AS sequencename, '' AS sequenceowner, '' AS data_type,

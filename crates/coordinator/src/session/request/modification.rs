@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pivotwell_catalog::encoding::SentSchema;
+use pivotwell_dialect::RowCheck;
 use pivotwell_dialect::{column_names, to_error, with_own_spaces};
 use pivotwell_protocol::Result;
 use pivotwell_sql::lower::lower;
@@ -77,15 +78,20 @@ impl Request {
         {
             let (_, rows) = self.bind(pinned).await?;
             let defaults = self.defaults(insertion, rows.schema().fields().len()).await?;
-            proposed = Some(insertion.assign(rows, defaults)?);
+            // As in PostgreSQL, a row must pass even if it then meets a conflict.
+            let verdicts = self.verdicts(insertion, &[RowCheck::Inserted]).await?;
+            let rows = insertion.check_policies(insertion.assign(rows, defaults)?, verdicts);
+            proposed = Some(rows.map_err(to_error)?);
         }
+        let verdicts = self.verdicts(target, &modification.row_checks()).await?;
         let pinned = self.pin_changed(modification).await?;
         let (state, query) = self.bind(pinned).await?;
         let existing = if summary.sets_keys { self.existing_rows(target).await? } else { None };
 
         let written = column_names(&query).into_iter().zip(query.schema().fields().to_vec());
-        let changes =
-            modification.changes(query, proposed, defaults, existing).map_err(to_error)?;
+        let changes = modification
+            .changes(query, proposed, defaults, existing, verdicts)
+            .map_err(to_error)?;
         let (planned, first_returned) =
             (self.optimize(state, changes)?, summary.columns.first_returned());
         let returned = written

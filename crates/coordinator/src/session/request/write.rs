@@ -10,7 +10,8 @@ use futures::FutureExt;
 use pivotwell_catalog::encoding::SentBatch;
 use pivotwell_catalog::{QualifiedName, conflict};
 use pivotwell_dialect::{
-    TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
+    RowCheck, TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces,
+    written_cast,
 };
 use pivotwell_protocol::{BadRows, Error, Format, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
@@ -218,6 +219,7 @@ impl Request {
         if !is_small
             || !matches!(*query.body, ast::SetExpr::Values(_))
             || !insertion.can_be_gathered()
+            || self.is_under_policies(insertion)?
         {
             return Ok(None);
         }
@@ -242,7 +244,9 @@ impl Request {
         let defaults = self.defaults(insertion, plan.schema().fields().len()).await?;
         let existing = self.existing_rows(insertion).await?;
         let reads_table = existing.is_some();
-        let plan = insertion.check_rows(insertion.assign(plan, defaults)?, 0, None)?;
+        let verdicts = self.verdicts(insertion, &[RowCheck::Inserted]).await?;
+        let plan = insertion.check_policies(insertion.assign(plan, defaults)?, verdicts);
+        let plan = insertion.check_rows(plan.map_err(to_error)?, 0, None)?;
         let plan = insertion.check_keys(plan, existing)?;
         let Planned { state, plan, .. } = self.optimize(state, plan)?;
         let lowered = lower(&plan, &state).await?;

@@ -9,7 +9,7 @@ const MODIFIERS: [&str; 9] =
     ["OR", "REPLACE", "TEMP", "TEMPORARY", "GLOBAL", "LOCAL", "UNIQUE", "SECURE", "RECURSIVE"];
 
 /// Verbs or kinds of object, which no statement here has.
-const INSTEAD: [(&[&str], &str); 14] = [
+const INSTEAD: [(&[&str], &str); 13] = [
     (&["SEQUENCE"], "Number rows with row_number(), or give a key DEFAULT gen_random_uuid()."),
     (&["FUNCTION", "MACRO", "AGGREGATE"], "Put the expression in a view, or in the query."),
     (&["PROCEDURE", "CALL", "DO"], "Send the statements one by one, between BEGIN and COMMIT."),
@@ -17,7 +17,6 @@ const INSTEAD: [(&[&str], &str); 14] = [
     (&["TYPE", "DOMAIN"], "Use a built-in type, with a CHECK on the column."),
     (&["DATABASE", "USE"], "There is one database. Use CREATE SCHEMA and SET search_path."),
     (&["EXTENSION", "INSTALL", "LOAD"], "All functions are built in. \\df lists them."),
-    (&["POLICY"], "Grant a view that shows only the rows that its reader may see."),
     (&["LISTEN", "NOTIFY"], "Poll a table."),
     (&["LOCK"], "No statement needs a lock. A transaction that conflicts fails with 40001."),
     (&["FOREIGN", "SERVER", "STAGE"], "Read files with CREATE EXTERNAL TABLE."),

@@ -136,6 +136,8 @@ impl Tables {
             let mut has_any = false;
             for relation in directory.relations().filter(|it| it.schema == schema.id) {
                 match tables.get(&directory.name_of(relation).to_string()) {
+                    // If it came back, it would have its schema's default privileges and no policy.
+                    Some(_) if relation.row_security.is_enabled => has_any = true,
                     Some(table) if is_gone(&relation.name) => gone_tables.push(table.clone()),
                     _ => has_any = true,
                 }

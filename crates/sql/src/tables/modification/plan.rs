@@ -14,7 +14,7 @@ use pivotwell_dialect::algebra::{
 use pivotwell_dialect::{PROVISIONAL, apart_from, raise, type_as_written};
 use pivotwell_protocol::{Error, SqlState};
 
-use super::{Action, Effect, Match, Modification, Verb};
+use super::{Action, Effect, Match, Modification, Verb, Verdicts};
 use crate::tables::PinnedTable;
 
 /// Of the old row, in the query's snapshot of the table. NULL if there is none.
@@ -26,7 +26,7 @@ const ACTION: &str = "__action";
 /// NULL unless the row has a source.
 const HAS_SOURCE: &str = "__has source";
 /// Each of these begins the names of one hidden column for each of the table's.
-const OLD: &str = "__old";
+pub(super) const OLD: &str = "__old";
 pub(super) const PROPOSED: &str = "__proposed";
 pub(super) const NEW: &str = "__new";
 
@@ -39,6 +39,7 @@ impl Modification {
         proposed: Option<LogicalPlan>,
         defaults: Option<LogicalPlan>,
         existing: Option<LogicalPlan>,
+        verdicts: Verdicts,
     ) -> Result<LogicalPlan> {
         let proposed =
             proposed.map(|rows| apart_from(rows, &query, self.query.with.is_some())).transpose()?;
@@ -65,6 +66,7 @@ impl Modification {
             rows = filter(rows, vec![ident(PARTNER).eq(lit(1_i64))]);
         }
         rows = self.with_new_values(self.with_actions(rows, &items)?, &items, defaults)?;
+        rows = self.check_policies(rows, verdicts)?;
         if self.actions.iter().any(Action::stores) {
             let (first, is_stored) =
                 (rows.schema().fields().len() - self.width(), self.takes(Action::stores));
@@ -272,7 +274,7 @@ fn first_of(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
 /// Replaces the first table of a `FROM` with a plan that has more columns after the table's. Those are passed
 /// up, without a qualifier. The query was bound without them, so it cannot read them.
 #[recursive::recursive]
-fn widen_first_table(
+pub(super) fn widen_first_table(
     rows: LogicalPlan,
     widened: &mut dyn FnMut(TableScan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {

@@ -15,7 +15,8 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use pivotwell_catalog::{Principal, Privilege};
 use pivotwell_dialect::{
-    BaseType, DO_NOTHING, INDEX_PREDICATE, WHOLE_ROW, check_accepted, folded, quote_identifier,
+    BaseType, DO_NOTHING, INDEX_PREDICATE, RowUse, WHOLE_ROW, check_accepted, folded,
+    quote_identifier,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
@@ -174,6 +175,9 @@ impl RemoteTables {
             (select.from, select.selection) = (from, selection);
         }
         check_accepted(&Statement::Statement(Box::new(ast::Statement::Query(query.clone()))))?;
+        if let SetExpr::Select(select) = &mut *query.body {
+            mark_target(verb, &mut select.from[0]);
+        }
         Ok(Modification {
             verb,
             target,
@@ -185,6 +189,18 @@ impl RemoteTables {
             has_join,
             arbiters: conflict.keys,
         })
+    }
+}
+
+/// Says which policies apply to the table that is changed.
+fn mark_target(verb: Verb, TableWithJoins { relation, joins }: &mut TableWithJoins) {
+    match verb {
+        Verb::Update => RowUse::Update.mark(relation),
+        Verb::Delete => RowUse::Delete.mark(relation),
+        Verb::Insert => {
+            RowUse::Proposed.mark(joins.first_mut().map_or(relation, |it| &mut it.relation))
+        }
+        Verb::Merge => {}
     }
 }
 

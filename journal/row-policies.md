@@ -1,0 +1,13 @@
+# How do row policies hide rows?
+
+A table whose policies bind a user is resolved as a view of itself, behind the barrier that hiding views have. So errors,
+plans, counts and pivots are concealed by the code that `tests/test_non_interference.py` already held to account, and that test
+now has two tables under policies. A filter added by the optimizer would have needed all of that a second time.
+
+- **Writes** plan the same condition as a verdict over the rows that they propose, and fail with `42501`. `test_policies.py` compares
+  some forty statements of two users with PostgreSQL.
+- **Old rows** are held to today's policies. Otherwise tightening a policy would hide nothing for as long as the table is retained.
+- **`UPDATE` and `DELETE`** find only rows that `SELECT` would, even with no `WHERE`. PostgreSQL's count of changed rows tells of the others.
+- **Rewrites** by an owner who is bound, such as `ADD PRIMARY KEY` and `RESTORE`, read past the policies, or they would lose rows.
+
+A unique key still tells whoever may insert that a hidden row has it, as in PostgreSQL.
