@@ -2,13 +2,17 @@
 
 import io
 import json
+import traceback
 import uuid
 from pathlib import Path
+from types import SimpleNamespace
+from typing import cast
 from urllib.parse import parse_qsl, unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg import manifest
+from pyiceberg.catalog.rest import CreateTableRequest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import (
     CommitFailedException,
@@ -16,7 +20,7 @@ from pyiceberg.exceptions import (
     NoSuchTableError,
     TableAlreadyExistsError,
 )
-from pyiceberg.table import Table
+from pyiceberg.table import CommitTableRequest, Table
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
 from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
 
@@ -56,15 +60,17 @@ class Published(s3.Server):
 class Catalog(Published):
     """Also serves `tables`, which writes to the store, round its proxy."""
 
-    def __init__(self, folder: Path, store: s3.Store, warehouse: str):
+    def __init__(self, folder: Path, store: s3.Store | None, warehouse: str):
         super().__init__()
-        store.client.create_bucket(Bucket=warehouse.split("/")[2])
-        properties = {
-            "s3.endpoint": store.direct_url,
-            "s3.region": "us-east-1",
-            "s3.access-key-id": s3.CREDENTIALS["AWS_ACCESS_KEY_ID"],
-            "s3.secret-access-key": s3.CREDENTIALS["AWS_SECRET_ACCESS_KEY"],
-        }
+        properties = {}
+        if store:
+            store.client.create_bucket(Bucket=warehouse.split("/")[2])
+            properties = {
+                "s3.endpoint": store.direct_url,
+                "s3.region": "us-east-1",
+                "s3.access-key-id": s3.CREDENTIALS["AWS_ACCESS_KEY_ID"],
+                "s3.secret-access-key": s3.CREDENTIALS["AWS_SECRET_ACCESS_KEY"],
+            }
         self.tables = SqlCatalog(
             "tests", uri=f"sqlite:///{folder}/iceberg.db", warehouse=warehouse, **properties
         )
@@ -88,7 +94,27 @@ class Catalog(Published):
                 names = sorted(self.tables.list_tables(namespace))
                 listed = [{"namespace": it[:-1], "name": it[-1]} for it in names]
                 return _page("identifiers", listed, query)
+            case "POST", ["tables"]:
+                # The protocol lets a client leave these out.
+                whole = {"location": None, "write-order": None} | json.loads(body)
+                return 200, self._stage(namespace, CreateTableRequest.model_validate(whole))
+            case "POST", ["tables", name]:
+                commit = CommitTableRequest.model_validate_json(body)
+                table = SimpleNamespace(name=lambda: (*namespace, name))
+                done = self.tables.commit_table(
+                    cast(Table, table), commit.requirements, commit.updates
+                )
+                return 200, json.loads(done.model_dump_json())
         return 400, "no such endpoint"
+
+    def _stage(self, namespace: tuple[str, ...], new: CreateTableRequest) -> object:
+        assert new.stage_create and new.partition_spec is not None
+        if self.tables.table_exists(name := (*namespace, new.name)):
+            raise TableAlreadyExistsError
+        staging = self.tables.create_table_transaction(
+            name, new.table_schema, partition_spec=new.partition_spec, properties=new.properties
+        )
+        return {"metadata": json.loads(staging.table_metadata.model_dump_json())}
 
 
 class _Rest(s3.Handler):
@@ -110,6 +136,9 @@ class _Rest(s3.Handler):
             status, answer = 404, "no such table or namespace"
         except (CommitFailedException, TableAlreadyExistsError) as conflict:
             status, answer = 409, str(conflict)
+        except Exception as trouble:
+            traceback.print_exc()
+            status, answer = 500, str(trouble)
         if status != 200:
             answer = {"error": {"message": answer, "type": "Exception", "code": status}}
         if fault != "lose":

@@ -29,6 +29,7 @@ RUNS = [
     ["tests.checker.writes.changes"],
     ["tests.checker.writes.loads"],
     ["tests.checker.writes.new_files"],
+    ["tests.checker.writes.outside"],
     ["tests.checker.writes.transactions"],
     ["tests.checker.writes.backups"],
     ["tests.checker.writes.upkeep"],

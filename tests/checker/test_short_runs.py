@@ -9,7 +9,7 @@ from tests.checker.faults import KINDS
 from tests.checker.judge import judge
 from tests.checker.run import Plan, run
 from tests.checker.takeover import run as takeover
-from tests.checker.writes import backups, changes, keys, loads, new_files, past
+from tests.checker.writes import backups, changes, keys, loads, new_files, outside, past
 from tests.checker.writes import run as writes
 
 PARTITIONS = [name for name, kind in KINDS.items() if kind.partition]
@@ -53,8 +53,19 @@ def test_writes_are_whole_and_kept_while_nodes_and_disks_fail(tmp_path):
         (past, 300),
         (loads, 500),
         (new_files, 150),
+        (outside, 150),
     ],
-    ids=["surprises", "hostile", "parking", "keys", "changes", "past", "loads", "new_files"],
+    ids=[
+        "surprises",
+        "hostile",
+        "parking",
+        "keys",
+        "changes",
+        "past",
+        "loads",
+        "new_files",
+        "outside",
+    ],
 )
 def test_a_sample_of_a_scenario_under_kills_and_pauses(tmp_path, module, statements):
     plan = module.Plan(statements, 6, kinds=["kill", "pause"], longest_fault_seconds=2)

@@ -37,11 +37,20 @@ def python_programs() -> Path:
     return _installed("python", [HERE / "requirements.txt"], commands) / "bin"
 
 
-def deltalake() -> ModuleType:
+def _packages(name: str, pins: str) -> Path:
     pip = ["-m", "pip", "install", "--quiet", "--no-compile", "--no-deps", "--target", "packages"]
-    command = [str(python_programs() / "python"), *pip, "-r", "deltalake.txt"]
-    sys.path.append(str(_installed("delta", [HERE / "deltalake.txt"], [command]) / "packages"))
+    command = [str(python_programs() / "python"), *pip, "-r", pins]
+    return _installed(name, [HERE / pins], [command]) / "packages"
+
+
+def deltalake() -> ModuleType:
+    sys.path.append(str(_packages("delta", "deltalake.txt")))
     return importlib.import_module("deltalake")
+
+
+def duckdb_extensions() -> list[Path]:
+    """The files that DuckDB must load to read Iceberg, in this order."""
+    return sorted(_packages("duckdb", "duckdb_iceberg.txt").rglob("*.duckdb_extension"))
 
 
 def node_client() -> Path:

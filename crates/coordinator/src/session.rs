@@ -120,6 +120,10 @@ pub struct Session {
     latest_query: LatestQuery,
     /// A statement has changed something beyond the session, or may have.
     has_effects: bool,
+    /// The statement at hand has committed to another catalog than ours, so nothing may fail it any more.
+    has_published: bool,
+    /// See [`Context::await_catalog`], for the statement at hand.
+    proof: Option<Proof>,
     /// Its client gets rows as Arrow columns, and not value by value.
     pub sends_arrow: bool,
     /// Its protocol writes an answer as its [`Answer::copy_options`] say.
@@ -198,6 +202,8 @@ impl Session {
             interrupt,
             latest_query,
             has_effects: false,
+            has_published: false,
+            proof: None,
             sends_arrow: false,
             copies_out: false,
             tries_others: false,
@@ -437,8 +443,9 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         let proof = self.context().await_catalog(statement).await?;
+        (self.proof, self.has_published) = (proof, false);
         let mut outcome = self.run_by_catalog(statement, parameters, proof).await;
-        if outcome.is_ok() && statement.command.acts_at_once() {
+        if outcome.is_ok() && (statement.command.acts_at_once() || self.has_published) {
             self.has_effects = true;
             return outcome;
         } else if outcome.is_ok() && statement.is_transactional_write() {

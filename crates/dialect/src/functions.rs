@@ -24,6 +24,7 @@ mod number;
 mod numeric;
 mod order;
 mod padded;
+pub mod partition;
 mod pattern;
 mod picture;
 mod printing;

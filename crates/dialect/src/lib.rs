@@ -61,6 +61,7 @@ pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::first_match::{first_match_order, rank_matches};
+pub use functions::partition::iceberg_partition;
 pub use functions::{
     Applied, Attempt, CHECK_CHANGE, CHECK_POLICY, CHECK_ROW, CHECK_UNIQUE, CHECKED, FIT_DIGITS,
     FIT_LENGTH, FIT_SCALE, Json, NAMED_CAST, PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID,

@@ -8,6 +8,7 @@ mod checksums;
 mod clusters;
 mod encodings;
 mod pages;
+mod partitions;
 mod series;
 mod shape;
 mod strays;
@@ -40,6 +41,7 @@ use self::checksums::CheckedWriter;
 use self::clusters::Clusters;
 use self::encodings::FirstRows;
 use self::pages::TightPages;
+pub use self::partitions::{MOST_FILES, too_many_files};
 use self::series::FileSeries;
 use self::strays::StraySplitter;
 use self::summary::{MOST_SUMMARIZED_COLUMNS, PackedSummary, Summary};
@@ -76,6 +78,11 @@ pub trait Destination: Send + Sync {
     /// With none, its files are Parquet.
     fn csv(&self) -> Option<&Csv> {
         None
+    }
+
+    /// See [`pivotwell_protocol::FolderTarget::partition_keys`].
+    fn partition_keys(&self) -> &[usize] {
+        &[]
     }
 
     /// What a draft holds in memory.

@@ -153,6 +153,11 @@ pub struct FolderTarget {
     pub location: String,
     /// With none, the files are Parquet.
     pub csv: Option<Csv>,
+    /// What the files' names end in, after a dot.
+    pub extension: String,
+    /// The positions of columns that are not stored. A file ends where one of them changes, and has them as its
+    /// `constants`.
+    pub partition_keys: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

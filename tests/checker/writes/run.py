@@ -34,9 +34,10 @@ class Plan(first.Plan):
     repair_after_seconds: int = 2
 
 
-def run(plan: Plan, folder: Path, clients_type=Clients, **options) -> Record:
+def run(plan: Plan, folder: Path, clients_type=Clients, environment=(), **options) -> Record:
     record = Record({}, plan.memory_mib << 20)
-    environment = {"PIVOTWELL_REPAIR_AFTER_SECONDS": str(plan.repair_after_seconds)}
+    repair = {"PIVOTWELL_REPAIR_AFTER_SECONDS": str(plan.repair_after_seconds)}
+    environment = dict(environment) | repair
     options |= {"coordinators": plan.coordinators, "catalog": plan.catalog}
     with first.stage(plan, KINDS, folder, environment=environment, **options) as cluster:
         own_files = first.files(cluster)

@@ -7,6 +7,7 @@ pub mod cancel;
 pub mod create_view;
 pub mod definitions;
 pub mod export;
+pub mod iceberg;
 pub mod load;
 pub mod maintenance;
 mod materialized;

@@ -18,6 +18,7 @@ use pivotwell_sql::tables::remote::{SentQuery, TableServer};
 use std::sync::Arc;
 
 use super::answer::Source;
+use super::commands::iceberg::ForIceberg;
 use super::history::Record;
 use super::jobs::{Inputs, NewTable, SentWrite, Task};
 use super::plan_cache::{Found, Hit, Pattern, PreparedPlan};
@@ -25,7 +26,7 @@ use super::planning::Planning;
 use super::request::marker_of;
 use super::statement::{Command, Place};
 use super::variables::Shortcut;
-use super::writes::Writing;
+use super::writes::{PlannedWrite, Writing};
 use crate::driver::ParkingTerms;
 
 /// Of a plan's program. The rest of a plan is in proportion, so the cache takes some 100 MiB at most.
@@ -95,7 +96,7 @@ impl Planning {
     }
 
     /// `None` if the table exists, and the statement is content with that.
-    pub async fn plan_write(self, may_gather: bool) -> Result<Option<Writing>> {
+    pub async fn plan_write(self, may_gather: bool) -> Result<Option<PlannedWrite>> {
         let planning = self.clone();
         let restore = move |write: SentWrite, tables: &TableServer| {
             let SentWrite {
@@ -110,6 +111,14 @@ impl Planning {
                 views,
                 added_columns,
             } = write;
+            let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
+            if let Some(target) = tables.iceberg.lock().take() {
+                return Ok(PlannedWrite::Iceberg(Box::new(ForIceberg {
+                    target,
+                    rows,
+                    if_not_exists,
+                })));
+            }
             let change = match creates {
                 Some(NewTable { definition, refills: Some((old, reason, changes)), .. }) => {
                     Change::Refill { old, definition, layout: layout.clone(), reason, changes }
@@ -125,7 +134,6 @@ impl Planning {
                 }
                 None => Change::Append(tables.written()?),
             };
-            let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
             let returning = returning.map(|SentSchema(columns)| columns);
             if let Some(rows) = rows.as_ref().filter(|_| returning.is_some()) {
                 // The client keeps these rows, even if the write is rolled back to a savepoint.
@@ -133,7 +141,7 @@ impl Planning {
             }
             let read = sources_of(&change, rows.as_ref(), tables);
             let restores = matches!(change, Change::Refill { reason: Refill::Restore, .. });
-            Ok(Writing {
+            Ok(PlannedWrite::Stored(Box::new(Writing {
                 restored_loads: tables.past_loads.filter(|_| restores),
                 change,
                 layout,
@@ -145,7 +153,7 @@ impl Planning {
                 read,
                 views,
                 added_columns,
-            })
+            })))
         };
         self.run(Task::PlanWrite { may_gather }, move |write: Option<_>, tables| {
             write.map(|write| restore(write, tables)).transpose()

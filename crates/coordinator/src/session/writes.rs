@@ -19,12 +19,18 @@ use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Modifying, Tables, Verb, file_schema, grown, with_former_position};
 
 use super::changed_rows::ChangedRows;
+use super::commands::iceberg::ForIceberg;
 use super::history::Record;
 use super::stored_limit::StoredLimit;
 use super::strays::order_of_compaction;
 use super::{Answer, Engine, Interrupt};
 use crate::driver::RunningQuery;
 use crate::storage::Write;
+
+pub enum PlannedWrite {
+    Stored(Box<Writing>),
+    Iceberg(Box<ForIceberg>),
+}
 
 /// A write that has been planned.
 pub struct Writing {

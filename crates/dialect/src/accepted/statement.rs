@@ -134,7 +134,7 @@ fn insert(insert: &Insert) -> Result<()> {
         after_columns,
         has_table_keyword: _,
         on,
-        returning: _,
+        returning,
         output,
         replace_into,
         priority,
@@ -154,7 +154,7 @@ fn insert(insert: &Insert) -> Result<()> {
     refuse([
         (!matches!(table, TableObject::TableName(_)), "INSERT into a function or a query"),
         (has_other_rule || or.is_some() || *ignore || *replace_into, "this rule for conflicts"),
-        (*overwrite, "INSERT OVERWRITE"),
+        (*overwrite && (on.is_some() || returning.is_some()), "this form of INSERT OVERWRITE"),
         (!assignments.is_empty(), "INSERT … SET"),
         (partitioned.is_some() || !after_columns.is_empty(), "INSERT into a partition"),
         (output.is_some(), "OUTPUT"),

@@ -16,8 +16,16 @@ use super::{
 };
 use crate::error::raise;
 
-pub const ALL: [&Function; 7] =
-    [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_CHANGE, &CHECK_POLICY, &CHECK_ROW, &CHECK_UNIQUE];
+pub const ALL: [&Function; 8] = [
+    &FIT_DIGITS,
+    &FIT_LENGTH,
+    &FIT_SCALE,
+    &CHECK_CHANGE,
+    &CHECK_POLICY,
+    &CHECK_ROW,
+    &CHECK_UNIQUE,
+    &super::partition::ICEBERG_PARTITION,
+];
 
 /// `__fit_length(text, characters)` is the text. Only spaces may be cut off to make it fit.
 pub static FIT_LENGTH: Function = LazyLock::new(|| {

@@ -12,7 +12,7 @@ use crate::write::{Destination, Draft};
 
 pub struct Export {
     place: Place,
-    csv: Option<Csv>,
+    target: FolderTarget,
 }
 
 enum Place {
@@ -22,7 +22,7 @@ enum Place {
 
 impl Export {
     pub fn new(
-        FolderTarget { location, csv }: &FolderTarget,
+        target @ FolderTarget { location, .. }: &FolderTarget,
         folders: &Folders,
         buckets: &Buckets,
         network: &Handle,
@@ -33,14 +33,13 @@ impl Export {
             }
             false => Place::Local(folders.resolve(location)?),
         };
-        Ok(Self { place, csv: csv.clone() })
+        Ok(Self { place, target: target.clone() })
     }
 }
 
 impl Destination for Export {
-    /// No reader takes such a name for a file of data.
     fn create(&self) -> Result<Box<dyn Draft>> {
-        let name = format!("{}.tmp", uuid::Uuid::new_v4().simple());
+        let name = format!("{}.{}", uuid::Uuid::new_v4().simple(), self.target.extension);
         Ok(match &self.place {
             Place::Local(folder) => Box::new(LocalDraft::new(folder.join(name))?),
             Place::Bucket(folder, network) => {
@@ -50,7 +49,11 @@ impl Destination for Export {
     }
 
     fn csv(&self) -> Option<&Csv> {
-        self.csv.as_ref()
+        self.target.csv.as_ref()
+    }
+
+    fn partition_keys(&self) -> &[usize] {
+        &self.target.partition_keys
     }
 
     fn draft_bytes(&self) -> usize {

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use arrow::array::{Array, RecordBatch};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
-use pivotwell_protocol::{FieldId, FileSite, RowOrder};
+use pivotwell_protocol::{Failure, FieldId, FileSite, RowOrder};
+use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::pace::Pace;
 use pivotwell_runtime::zones::{signed, signed_ordinals};
 use pivotwell_snapshot::{SECTIONS_OF_A_STRAY_FILE, WrittenFile};
 
 use super::encodings::FirstRows;
+use super::partitions::{MOST_PARTITIONS_OF_A_SLICE, Partition, runs, too_many_files};
 use super::shape::bounded_columns;
 use super::{
     Destination, LARGEST_FILE_BYTES, LARGEST_FOOTER_BYTES, ROW_GROUP_ROWS, Writer, size_of_pool,
@@ -36,6 +38,8 @@ pub(super) struct FileSeries<'a> {
     site: Option<FileSite>,
     open_site: Option<FileSite>,
     open: Option<Writer>,
+    /// That of the open file.
+    partition: Partition,
     pub written: Vec<WrittenFile>,
     pace: Pace,
 }
@@ -64,6 +68,7 @@ impl<'a> FileSeries<'a> {
             site: None,
             open_site: None,
             open: None,
+            partition: Partition::default(),
             written: Vec::new(),
             pace: Pace::new(),
         }
@@ -79,6 +84,9 @@ impl<'a> FileSeries<'a> {
 
     /// After batches that `are_last`, all files are published. The rows keep their order.
     pub async fn write(&mut self, batches: Vec<RecordBatch>, are_last: bool) -> Result<()> {
+        if !self.destination.partition_keys().is_empty() {
+            return self.write_partitions(batches, are_last).await;
+        }
         let are_all = are_last && batches.len() == 1 && self.edges.is_empty();
         for batch in batches {
             let mut start = 0;
@@ -89,6 +97,23 @@ impl<'a> FileSeries<'a> {
             }
             self.append(batch.slice(start, batch.num_rows() - start), are_all).await?;
             self.pace.tick().await;
+        }
+        if are_last { self.end_file().await } else { Ok(()) }
+    }
+
+    async fn write_partitions(&mut self, batches: Vec<RecordBatch>, are_last: bool) -> Result<()> {
+        for batch in batches {
+            for (partition, rows) in runs(&batch, self.destination.partition_keys(), self.print)? {
+                if partition != self.partition {
+                    self.end_file().await?;
+                    self.partition = partition;
+                }
+                if self.written.len() >= MOST_PARTITIONS_OF_A_SLICE {
+                    return Err(raise(Failure::Query(too_many_files())));
+                }
+                self.append(rows, false).await?;
+                self.pace.tick().await;
+            }
         }
         if are_last { self.end_file().await } else { Ok(()) }
     }
@@ -147,7 +172,8 @@ impl<'a> FileSeries<'a> {
     async fn end_file(&mut self) -> Result<()> {
         if let Some(writer) = self.open.take() {
             let (strays_of, place) = (self.strays_of, self.destination.place());
-            let file = writer.finish(&self.reservation).await?;
+            let mut file = writer.finish(&self.reservation).await?;
+            file.file.constants = self.partition.clone();
             self.written.push(WrittenFile { strays_of, place, ..file });
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! `CREATE TABLE`, with columns, a query or both. Either way a query says what the columns are.
 
+mod in_iceberg;
+
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, TimeUnit};
@@ -17,6 +19,7 @@ use pivotwell_dialect::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+pub use self::in_iceberg::take_partitioning;
 use super::constraints::Keys;
 use super::ddl::count;
 use super::defaults::Written;

@@ -18,6 +18,10 @@
 //! deleted before they are. A late delete cannot be stopped that way. So the successor of an export that has
 //! published gives its parts numbers that no other has used. It passes that duty on by the mark `deleting`,
 //! which stays until an export has succeeded.
+//!
+//! An export by partition, or over an old one, is published as a [generation](generations).
+
+mod generations;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -40,10 +44,12 @@ use pivotwell_formats::write::Draft;
 use pivotwell_protocol::{Bytes, Error, File, QueryId, Result, SqlState};
 use pivotwell_snapshot::WrittenFile;
 
+pub use self::generations::Marks;
 use super::Tables;
 use super::access::Place;
+use super::hive;
 
-const SUCCESS: &str = "_SUCCESS";
+pub const SUCCESS: &str = "_SUCCESS";
 const STAGING: &str = "_staging-";
 /// An [`Owner`] has the second. Folders that earlier versions left have a UUID.
 const ID_DIGITS: [usize; 2] = [32, 56];
@@ -65,6 +71,16 @@ pub enum Role {
     Part,
     Staging,
     Success,
+    /// See [`Marks`].
+    Generation,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Manner {
+    Plain,
+    Partitioned,
+    /// With or without partitions.
+    Overwriting,
 }
 
 impl Role {
@@ -77,6 +93,7 @@ impl Role {
         match name.strip_prefix("part-") {
             Some(rest) => rest.split_once('.').is_some_and(is_part).then_some(Self::Part),
             None if name == SUCCESS => Some(Self::Success),
+            None if generations::is_mark(name) => Some(Self::Generation),
             // People stage their own files under such names too, as in `_staging-20260301`.
             None => {
                 let is_id = |id: &&str| {
@@ -90,7 +107,13 @@ impl Role {
 
 /// Whether the parts of a folder, whose names have these `roles`, must be passed over.
 pub fn is_unfinished(roles: &[Role]) -> bool {
-    roles.contains(&Role::Staging) && !roles.contains(&Role::Success)
+    roles.contains(&Role::Staging)
+        && !roles.contains(&Role::Success)
+        && !roles.contains(&Role::Generation)
+}
+
+pub fn keeps_changing(folder: &str) -> Error {
+    Error::new(SqlState::IO_ERROR, format!("{folder} is overwritten faster than it can be listed"))
 }
 
 /// Who runs an export. The name of its staging folder says so.
@@ -154,6 +177,7 @@ pub enum Outlet {
 
 /// A folder that one statement is writing.
 pub struct Staging {
+    pub manner: Manner,
     folder: Outlet,
     owner: Owner,
     catalog: Catalog,
@@ -175,7 +199,10 @@ impl Drop for Staging {
 struct Leftovers {
     /// By the names of their staging folders.
     exports: Vec<(String, Fate)>,
+    /// Only those of an unfinished export that is no generation.
     parts: Vec<String>,
+    /// Whether a generation is neither published to the end nor taken back.
+    is_unsettled: bool,
 }
 
 impl Tables {
@@ -193,13 +220,19 @@ impl Tables {
     }
 
     /// Takes a `folder` for the files of a `query` of this `coordinator`.
-    pub async fn stage(&self, folder: Outlet, coordinator: u64, query: QueryId) -> Result<Staging> {
+    pub async fn stage(
+        &self,
+        folder: Outlet,
+        (coordinator, query): (u64, QueryId),
+        manner: Manner,
+    ) -> Result<Staging> {
         let cluster = self.off_the_runtime(|shared| shared.catalog.cluster_id()).await?;
         let owner =
             Owner { cluster: crc32fast::hash(cluster.as_bytes()), coordinator, query: query.0 };
         let (name, catalog) = (owner.new_folder(), self.0.catalog.clone());
         STAGED_HERE.lock().insert(owner.query);
         let mut staging = Staging {
+            manner,
             folder,
             owner,
             catalog,
@@ -212,7 +245,8 @@ impl Tables {
         staging.leftovers().await?;
         let clearing = async {
             staging.begin().await?;
-            staging.clear().await
+            staging.clear().await?;
+            staging.check_old_parts().await
         };
         match clearing.await {
             Ok(()) => Ok(staging),
@@ -251,13 +285,25 @@ impl Outlet {
         }
     }
 
+    /// Makes a folder, with those above it. A bucket needs none.
+    pub(super) async fn create(&self) -> Result<()> {
+        let Self::Local(path) = self else { return Ok(()) };
+        on_disk(path, create_folder).await
+    }
+
     pub async fn touch(&self) -> Result<()> {
+        self.write(bytes::Bytes::new()).await
+    }
+
+    pub(super) async fn write(&self, content: bytes::Bytes) -> Result<()> {
         match self {
-            Self::Local(_) => {
-                self.draft(PartSizes::default())?.publish().await.map(drop).map_err(to_error)
+            Self::Local(path) => {
+                let mut draft = self.draft(PartSizes::default())?;
+                draft.write_all(&content).map_err(|cause| failed(path, &cause))?;
+                draft.publish().await.map(drop).map_err(to_error)
             }
             Self::Bucket(object @ Object { client, key, .. }) => {
-                let put = client.put(key, Default::default()).await;
+                let put = client.put(key, content.into()).await;
                 put.map(drop).map_err(|cause| object.error("write", &cause))
             }
         }
@@ -367,14 +413,18 @@ impl Outlet {
     }
 
     async fn remove_all_but_marks(&self) -> Result<()> {
-        let mut names = self.names(|_| false).await?;
-        names.retain(|name| name != PUBLISHING && name != DELETING);
+        self.remove_all_but(&[PUBLISHING, DELETING]).await
+    }
+
+    pub(super) async fn remove_all_but(&self, kept: &[&str]) -> Result<()> {
+        let (mut names, kept) = (self.names(|_| false).await?, BTreeSet::from_iter(kept));
+        names.retain(|name| !kept.contains(&name.as_str()));
         let sources = names.iter().map(|name| self.child(name)).collect_vec();
         to_the_end(sources.iter().map(Self::remove_file).collect()).await
     }
 
     /// With all that is in it. It need not exist.
-    async fn remove_folder(&self) -> Result<()> {
+    pub(super) async fn remove_folder(&self) -> Result<()> {
         match self {
             Self::Local(path) => {
                 on_disk(path, |it| unless_absent(std::fs::remove_dir_all(it))).await
@@ -405,12 +455,17 @@ impl Staging {
 
     /// What exports that have ended have left in the folder. Fails if it has anything else.
     async fn leftovers(&self) -> Result<Leftovers> {
-        let is_foreign = |name: &str| matches!(Role::of(name), None | Some(Role::Success));
+        let is_foreign = |name: &str| Role::of(name).is_none() && hive::parse(name).is_none();
         let mut names = self.folder.names(is_foreign).await?;
         names.retain(|name| *name != self.name);
+        let is_unsettled = names.iter().any(|it| generations::is_mark(it));
+        let replaces = self.manner == Manner::Overwriting && names.iter().any(|it| it == SUCCESS);
+        if is_unsettled || replaces {
+            names.retain(|name| is_foreign(name) || Role::of(name) == Some(Role::Staging));
+        }
         let (parts, others): (Vec<_>, Vec<_>) =
             names.into_iter().partition(|name| Role::of(name) == Some(Role::Part));
-        let mut found = Leftovers { exports: Vec::new(), parts };
+        let mut found = Leftovers { exports: Vec::new(), parts, is_unsettled };
         for name in others {
             let owner = Owner::of(&name).ok_or_else(|| self.not_empty(&name))?;
             let catalog = self.catalog.clone();
@@ -426,11 +481,12 @@ impl Staging {
         }
     }
 
-    /// Leaves nothing in the folder but this staging folder.
+    /// Leaves nothing in the folder but this staging folder, and an export that it is to replace.
     async fn clear(&mut self) -> Result<()> {
         let mut exports = Vec::new();
         let (mut has_published, mut is_deleting) = (false, false);
-        for (name, fate) in self.leftovers().await?.exports {
+        let found = self.leftovers().await?;
+        for (name, fate) in found.exports {
             let is_publishing =
                 async |export: &Outlet| match export.child(PUBLISHING).exists().await? {
                     true if fate != Fate::Gone => Err(self.not_empty(&name)),
@@ -444,10 +500,17 @@ impl Staging {
             export.remove_sources().await?;
             exports.push(export);
         }
-        if exports.is_empty() {
+        if exports.is_empty() && !found.is_unsettled {
             return Ok(());
         }
-        let Leftovers { parts, .. } = self.leftovers().await?;
+        let Leftovers { parts, is_unsettled, .. } = self.leftovers().await?;
+        if is_unsettled {
+            self.mark(PUBLISHING).await?;
+            self.settle().await?;
+            self.outlet().child(PUBLISHING).remove_file().await?;
+            to_the_end(exports.iter().map(Outlet::remove_folder).collect()).await?;
+            return self.leftovers().await.map(drop);
+        }
         if has_published || is_deleting {
             self.mark(DELETING).await?;
             self.fears_late_deletes = true;
@@ -511,7 +574,10 @@ impl Staging {
             Some(Role::Staging) => {
                 "Another COPY may still be writing it. If none is, delete the folder."
             }
-            _ => "COPY writes a folder once, and replaces nothing. Name a new one.",
+            _ if self.manner == Manner::Overwriting => {
+                "OVERWRITE replaces only a whole export of COPY, in a folder that has nothing else."
+            }
+            _ => "Name a new folder, or add (OVERWRITE) to replace an earlier export.",
         })
     }
 
@@ -524,6 +590,9 @@ impl Staging {
         may_succeed: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         self.mark(PUBLISHING).await?;
+        if self.manner != Manner::Plain {
+            return self.publish_generation(files, extension, may_succeed).await;
+        }
         let part = |number| self.folder.child(&format!("part-{number:05}.{extension}"));
         let is_feared = self.fears_late_deletes
             && self.feared_extension.as_ref().is_none_or(|it| it == extension);

@@ -13,7 +13,7 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
-use percent_encoding::percent_decode_str;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use pivotwell_formats::scan::NULL_OF_DUCKDB;
 use pivotwell_protocol::File;
 
@@ -31,6 +31,20 @@ pub fn parse(folder: &str) -> Option<(String, Option<String>)> {
         percent_decode_str(text).decode_utf8().map_or_else(|_| text.to_owned(), Into::into)
     };
     Some((decode(name), (value != NULL_FOLDER).then(|| decode(value))))
+}
+
+/// The opposite of [`parse`]. No text is taken for NULL, for a hidden name or for a file's.
+pub fn folder_name(column: &str, value: Option<&str>) -> String {
+    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+    let encode = |text| utf8_percent_encode(text, RESERVED).to_string();
+    let value = match value {
+        None => NULL_FOLDER.into(),
+        Some(text) if text == NULL_FOLDER || text.eq_ignore_ascii_case(NULL_OF_DUCKDB) => {
+            format!("%{:02X}{}", text.as_bytes()[0], &text[1..])
+        }
+        Some(text) => encode(text),
+    };
+    format!("{}={value}", encode(column))
 }
 
 /// Which of these `columns` a folder means by `name`. Hive and Spark ignore capitals, so that does

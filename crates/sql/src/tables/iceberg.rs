@@ -1,4 +1,4 @@
-//! Iceberg tables, read through a REST catalog. The `iceberg` crate reads the metadata and plans
+//! Iceberg tables, read and [written](target) through a REST catalog. The `iceberg` crate reads the metadata and plans
 //! the files, and our own scan reads them.
 //!
 //! - A query asks the catalog once, and all of its scans read that snapshot.
@@ -7,6 +7,9 @@
 
 mod attached;
 mod columns;
+mod commit;
+mod data_files;
+mod definition;
 mod deletes;
 mod equality;
 mod extents;
@@ -15,6 +18,7 @@ mod normal_form;
 mod predicate;
 mod rest;
 mod storage;
+mod target;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -35,11 +39,14 @@ use pivotwell_protocol::{Bytes, Error, File, Format, Iceberg, Result, Rows, SqlS
 use tokio::sync::OnceCell;
 
 pub use self::attached::CatalogListing;
+pub use self::commit::IcebergWrite;
+pub use self::definition::NewIcebergTable;
 use self::extents::Extents;
 pub use self::login::reserve_token_file;
 use self::normal_form::NormalForm;
 pub use self::rest::RestCatalogs;
 use self::rest::TablePath;
+pub use self::target::{IcebergTarget, PartitionKey};
 use super::access::Places;
 use super::deletion_vector;
 use super::listing::{Lister, Pruned, Selection};

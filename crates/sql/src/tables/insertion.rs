@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::DFSchema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, cast, ident, lit,
+};
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::{self, Insert, SetExpr, TableObject, Value};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
@@ -16,22 +18,33 @@ use itertools::Itertools;
 use pivotwell_catalog::{
     Layout, Need, Principal, Privilege, RelationKind, Rounding, Table, TableDefinition, conflict,
 };
-use pivotwell_dialect::{BaseType, Json, SqlType, cut_to};
+use pivotwell_dialect::{BaseType, Json, SqlType, cut_to, iceberg_partition};
 use pivotwell_dialect::{
     FIT_DIGITS, FIT_LENGTH, FIT_SCALE, PROVISIONAL, TO_CHARACTER, folded, is_plain_numeric,
     padded_width, printed, provisional_type, quote_identifier, rounded_time, to_error,
     written_cast, written_in,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use super::constraints::KeyCheck;
 use super::creation::query;
 use super::ddl::written_name;
-use super::remote::RemoteTables;
+use super::iceberg::PartitionKey;
+use super::remote::{Question, RemoteTables};
 use super::{Tables, constraints};
 
 /// The id of a table that is being created.
-const UNSAVED: i64 = 0;
+pub(super) const UNSAVED: i64 = 0;
+
+/// A table that takes rows, without its statistics.
+#[derive(Serialize, Deserialize)]
+pub(super) struct InsertionTarget {
+    pub table: Table,
+    pub layout: Layout,
+    /// Set if it is Iceberg's.
+    pub partition_keys: Option<Vec<PartitionKey>>,
+}
 
 pub struct Insertion {
     pub table: Arc<Table>,
@@ -42,6 +55,8 @@ pub struct Insertion {
     are_listed: bool,
     /// The cells of `VALUES` that say `DEFAULT`, by their row and their column.
     defaulted: HashSet<(usize, usize)>,
+    /// Set if the table is Iceberg's.
+    partition_keys: Option<Vec<PartitionKey>>,
 }
 
 impl Tables {
@@ -55,8 +70,9 @@ impl Tables {
 }
 
 fn not_stored(name: &str) -> Error {
-    Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
-        .with_hint("Only a table that CREATE TABLE made can be written to.")
+    Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table")).with_hint(
+        "Only a table that CREATE TABLE made can be changed. Iceberg's also take INSERT.",
+    )
 }
 
 impl RemoteTables {
@@ -71,7 +87,7 @@ impl RemoteTables {
             return Err(Error::internal("INSERT names no table"));
         };
         let names: Vec<_> = insert.columns.iter().map(column_name).try_collect()?;
-        let mut insertion = self.insertion_into(name, &names, who)?;
+        let mut insertion = self.insertion_over(name, &names, who, insert.overwrite)?;
         let mut source = insert.source.map_or_else(|| query("VALUES (DEFAULT)"), Ok)?;
         insertion.prepare_values(&mut source);
         if with.is_some() && source.with.is_some() {
@@ -89,8 +105,28 @@ impl RemoteTables {
         columns: &[String],
         who: &Principal,
     ) -> Result<Insertion> {
+        self.insertion_over(table, columns, who, false)
+    }
+
+    fn insertion_over(
+        &self,
+        table: &ast::ObjectName,
+        columns: &[String],
+        who: &Principal,
+        overwrites: bool,
+    ) -> Result<Insertion> {
+        let privileges = &[Privilege::Insert, Privilege::Truncate][..1 + usize::from(overwrites)];
+        let fetch = |name: &str| {
+            let target: InsertionTarget =
+                self.ask(Question::ToInsertInto { table: name.into(), overwrites })?;
+            Ok((target.table.id, target))
+        };
         let insertion =
-            Insertion::new(self.table_to_change(table, who, &[Privilege::Insert])?, columns)?;
+            Insertion::of_target(self.authorized(table, who, privileges, &fetch)?, columns)?;
+        if overwrites && !insertion.is_into_iceberg() {
+            return Err(Error::unsupported("INSERT OVERWRITE of a stored table")
+                .with_hint("Use TRUNCATE and INSERT in one transaction."));
+        }
         self.check_columns(&insertion.table, who, Privilege::Insert, &insertion.positions)?;
         Ok(insertion)
     }
@@ -102,6 +138,18 @@ impl RemoteTables {
         who: &Principal,
         privileges: &[Privilege],
     ) -> Result<(Arc<Table>, Layout)> {
+        let fetch = |name: &str| self.stored_table(name).map(|it| (it.0.id, it));
+        self.authorized(table, who, privileges, &fetch)
+    }
+
+    /// `fetch` gets the table's full name, and also returns the id of what it has found.
+    fn authorized<T>(
+        &self,
+        table: &ast::ObjectName,
+        who: &Principal,
+        privileges: &[Privilege],
+        fetch: &dyn Fn(&str) -> Result<(i64, T)>,
+    ) -> Result<T> {
         self.discover(who, &written_name(table)?)?;
         let directory = self.directory()?;
         let relation = directory.find_rows(who, &written_name(table)?)?;
@@ -111,10 +159,10 @@ impl RemoteTables {
         relation.check_changeable()?;
         let name = directory.name_of(relation).to_string();
         let RelationKind::Table(id) = relation.kind else { return Err(not_stored(&name)) };
-        match self.stored_table(&name)? {
-            stored if stored.0.id == id => Ok(stored),
+        match fetch(&name)? {
+            (found, fetched) if found == id => Ok(fetched),
             // Another table has taken the name since the directory was sent.
-            _ if self.look_again()? => self.table_to_change(table, who, privileges),
+            _ if self.look_again()? => self.authorized(table, who, privileges, fetch),
             _ => Err(conflict(&name)),
         }
     }
@@ -159,7 +207,33 @@ impl Insertion {
             are_listed: !columns.is_empty(),
             table,
             defaulted: HashSet::new(),
+            partition_keys: None,
         })
+    }
+
+    pub(super) fn of_target(target: InsertionTarget, columns: &[String]) -> Result<Self> {
+        let InsertionTarget { table, layout, partition_keys } = target;
+        Ok(Self { partition_keys, ..Self::new((table.into(), layout), columns)? })
+    }
+
+    pub fn is_into_iceberg(&self) -> bool {
+        self.partition_keys.is_some()
+    }
+
+    /// The [assigned](Self::assign) `rows`, followed by the keys of their partitions, and sorted by those.
+    pub fn partitioned(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
+        let Some(keys @ [_, ..]) = self.partition_keys.as_deref() else { return Ok(rows) };
+        let values = pivotwell_dialect::algebra::columns(rows.schema());
+        let name = |at| format!("partition {at}");
+        let computed = keys.iter().enumerate().map(|(at, key)| {
+            let value = values[key.column].clone();
+            iceberg_partition(value, &key.transform, key.is_whole).alias(name(at))
+        });
+        let all = values.iter().cloned().chain(computed).collect_vec();
+        let sorted = LogicalPlanBuilder::from(rows)
+            .project(all)
+            .and_then(|it| it.sort_by((0..keys.len()).map(|at| ident(name(at))).collect_vec()));
+        sorted.and_then(LogicalPlanBuilder::build).map_err(to_error)
     }
 
     /// Into all columns of a table that is being created.
@@ -172,6 +246,7 @@ impl Insertion {
             positions,
             are_listed: true,
             defaulted: HashSet::new(),
+            partition_keys: None,
         }
     }
 

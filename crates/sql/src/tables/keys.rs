@@ -5,7 +5,7 @@
 //! listed together. A bad guess costs a request, and never a key.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use chrono::{TimeDelta, Utc};
 use futures::future::{BoxFuture, try_join_all};
@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 
 use super::access::Places;
 use super::databricks;
-use super::export::{Role, is_unfinished};
+use super::export::{Marks, Role, is_unfinished, keeps_changing};
 use super::hive::{self, Constants};
 use super::listing_room::FileTally;
 use super::managed;
@@ -31,6 +31,8 @@ const PAGES_AT_ONCE: usize = 64;
 const FEW_FOLDERS: usize = 64;
 /// Keys are cut at so many of the places in which a whole page agrees.
 const PLACES_TO_CUT: usize = 2;
+/// Of a folder that is overwritten meanwhile.
+const MOST_LISTINGS: usize = 20;
 /// A store refuses the requests of a node whose clock is further off than this.
 const CLOCK_SKEW: TimeDelta = TimeDelta::minutes(15);
 
@@ -53,8 +55,9 @@ pub async fn find_files(
         tally,
         pages: Semaphore::new(PAGES_AT_ONCE),
         seams: Mutex::default(),
+        seen: Mutex::default(),
     };
-    let listing = lister.files_under(place.prefix(), Constants::default());
+    let listing = lister.of_one_generation();
     let (files, above) =
         futures::join!(listing, managed::check_above_in_bucket(place, search, places));
     let mut files = files?;
@@ -89,9 +92,87 @@ struct Lister<'a> {
     pages: Semaphore,
     /// The keys at which one page ended, or another began.
     seams: Mutex<Vec<String>>,
+    seen: Mutex<Seen>,
+}
+
+/// What the pages of one listing have shown of exports.
+#[derive(Default)]
+struct Seen {
+    /// By folder.
+    exports: BTreeMap<String, Stage>,
+    has_parts: bool,
+    /// Some are of a generation, and were written a moment ago.
+    has_new_generation: bool,
+}
+
+/// How far the export in a folder has come.
+#[derive(Clone, Default, PartialEq)]
+struct Stage {
+    marks: Marks,
+    /// The tag of its `_SUCCESS`.
+    success: Option<Option<String>>,
+}
+
+impl Seen {
+    fn note(&mut self, objects: &[ObjectMeta], prefix: &str) {
+        let since = Utc::now() - CLOCK_SKEW;
+        for object in objects {
+            let Some((folder, role)) = role_of(&object.location, prefix) else { continue };
+            let name = object.location.filename().unwrap_or_default();
+            if role == Role::Part {
+                self.has_parts = true;
+                self.has_new_generation |= object.last_modified > since && Marks::may_concern(name);
+                continue;
+            }
+            let stage = self.exports.entry(folder.into()).or_default();
+            match role {
+                Role::Success => stage.success = Some(object.e_tag.clone()),
+                Role::Generation => stage.marks.note(name),
+                Role::Part | Role::Staging => {}
+            }
+        }
+    }
 }
 
 impl Lister<'_> {
+    /// An export that is on several pages is asked for its [marks](Marks) again. They must not have changed, and
+    /// for a new one they must also have been asked for before the first page.
+    async fn of_one_generation(&self) -> Result<Vec<File>> {
+        let (prefix, mut before) = (self.place.prefix(), BTreeMap::new());
+        for _ in 0..MOST_LISTINGS {
+            let mut files = self.files_under(prefix.clone(), Constants::default()).await?;
+            let (seen, seams) = (std::mem::take(&mut *self.seen.lock()), self.seams.lock().clone());
+            let is_torn = |it: &&String| {
+                seen.has_parts && seams.iter().any(|seam| seam.starts_with(&*stored_key(it)))
+            };
+            let torn = seen.exports.keys().filter(is_torn).map(|it| self.stage_of(it));
+            let after = BTreeMap::from_iter(try_join_all(torn.collect::<Vec<_>>()).await?);
+            let is_steady = |(folder, stage): (&String, &Stage)| {
+                seen.exports.get(folder) == Some(stage)
+                    && (!seen.has_new_generation || before.get(folder) == Some(stage))
+            };
+            if after.iter().all(is_steady) {
+                for (folder, stage) in seen.exports.iter().filter(|it| !it.1.marks.are_none()) {
+                    let folder = self.location_of(folder).trim_end_matches('/').to_owned() + "/";
+                    files.retain(|it| {
+                        !it.location.starts_with(&folder) || !stage.marks.hide(&it.location)
+                    });
+                }
+                return Ok(files);
+            }
+            before = after;
+        }
+        Err(keeps_changing(&self.place.location()))
+    }
+
+    async fn stage_of(&self, folder: &str) -> Result<(String, Stage)> {
+        let from = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
+        let _turn = self.pages.acquire().await;
+        let mut seen = Seen::default();
+        seen.note(&self.place.page(&format!("{folder}_"), from).await?.result.objects, folder);
+        Ok((folder.into(), seen.exports.remove(folder).unwrap_or_default()))
+    }
+
     fn files_under(&self, prefix: String, known: Constants) -> BoxFuture<'_, Result<Vec<File>>> {
         async move {
             let first = self.page(&prefix, PaginatedListOptions::default()).await?;
@@ -180,6 +261,7 @@ impl Lister<'_> {
         self.seams.lock().extend(from.offset.clone());
         let page = self.place.page(prefix, from).await?;
         self.tally.add(page.result.objects.len() + page.result.common_prefixes.len())?;
+        self.seen.lock().note(&page.result.objects, &self.place.prefix());
         if page.page_token.is_some() {
             // In no order, the folder of any key may go on in the next page.
             let objects = &page.result.objects;
@@ -246,7 +328,7 @@ impl Lister<'_> {
             false => self.all(&format!("{folder}_")).await?.iter().filter_map(role).collect(),
         };
         let mut parts = Vec::new();
-        if marks.contains(&Role::Success) {
+        if marks.contains(&Role::Success) || marks.contains(&Role::Generation) {
             parts = self.all(&format!("{folder}part-")).await?;
             parts.retain(|it| role(it) == Some(Role::Part));
         }

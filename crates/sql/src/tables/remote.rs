@@ -54,6 +54,7 @@ use self::views::KnownViews;
 pub use self::views::{ViewOutline, ViewOutlines};
 use self::wanted::Wanted;
 use super::growth::can_grow;
+use super::iceberg::NewIcebergTable;
 use super::listing::Columns;
 use super::{PinnedTable, Selection};
 use crate::lower::Lowered;
@@ -79,6 +80,12 @@ pub enum Question {
     /// The same, but for those that have been selected from.
     GrowUnlisted(Vec<String>),
     Stored(String),
+    /// The same, but it may also be Iceberg's.
+    ToInsertInto {
+        table: String,
+        overwrites: bool,
+    },
+    StageIceberg(NewIcebergTable),
     /// By the text of a [`PastName`].
     Past(String),
     Outlines(Vec<String>),
@@ -381,7 +388,7 @@ impl RemoteTables {
         Ok(Arc::new(PinnedTable::remote(table.clone(), files)))
     }
 
-    fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T> {
+    pub(super) fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T> {
         self.ask_with_filters(question, &[])
     }
 

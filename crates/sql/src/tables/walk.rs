@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
 
 use super::access::{AllowList, unreadable};
-use super::export::{Role, is_unfinished};
+use super::export::{Marks, Role, SUCCESS, is_unfinished, keeps_changing};
 use super::hive::Constants;
 use super::listing_room::FileTally;
 use super::managed;
@@ -26,6 +26,8 @@ const FILES_FOR_MANY_THREADS: usize = 256;
 const FOLDERS_FOR_MANY_THREADS: usize = 8;
 const MOST_WAYS: usize = 1000;
 const DEEPEST_LINK: usize = 100;
+/// Of a folder that is overwritten meanwhile.
+const MOST_READINGS: u32 = 200;
 
 /// It ends soon after it is `unwanted`.
 pub fn find_files(
@@ -68,9 +70,45 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     /// The files under the last of `trail`, the real folders that were entered to get here.
+    ///
+    /// They are of one [generation](Marks) of an export, since its marks are the same before and after.
     fn files_in(&self, trail: &[PathBuf], known: &Constants) -> Result<Vec<File>> {
         let Some(folder) = trail.last() else { return Ok(Vec::new()) };
-        let entries = entries_of(folder, self.tally)?;
+        let success = || folder.join(SUCCESS).metadata().ok().map(|it| local_version(&it));
+        let name = |entry: &DirEntry| entry.file_name().to_string_lossy().into_owned();
+        for reading in 0..MOST_READINGS {
+            let (before, entries) = (success(), entries_of(folder, self.tally)?);
+            let marks = Marks::of(entries.iter().map(name));
+            let found = self.files_of(&entries, trail, known);
+            let has_parts = |files: &Vec<File>| {
+                files
+                    .iter()
+                    .any(|it| it.location.rsplit('/').next().is_some_and(Marks::may_concern))
+            };
+            if before.is_none() && marks.are_none() && !found.as_ref().is_ok_and(has_parts) {
+                return found;
+            }
+            let after = folder.read_dir().map_err(|error| unreadable(folder, &error))?;
+            let is_steady =
+                Marks::of(after.flatten().map(|it| name(&it))) == marks && success() == before;
+            match found {
+                Ok(files) if is_steady => {
+                    return Ok(files.into_iter().filter(|it| !marks.hide(&it.location)).collect());
+                }
+                Err(error) if error.state != SqlState::UNDEFINED_FILE => return Err(error),
+                Err(error) if is_steady && marks.are_none() => return Err(error),
+                _ => std::thread::sleep(std::time::Duration::from_millis(reading.into())),
+            }
+        }
+        Err(keeps_changing(&folder.to_string_lossy()))
+    }
+
+    fn files_of(
+        &self,
+        entries: &[DirEntry],
+        trail: &[PathBuf],
+        known: &Constants,
+    ) -> Result<Vec<File>> {
         let folders = entries.iter().filter(|it| it.file_type().is_ok_and(|kind| kind.is_dir()));
         let visit = |entry| self.visit(entry, trail, known);
         let found: Result<Vec<_>> = match entries.len() < FILES_FOR_MANY_THREADS

@@ -16,13 +16,13 @@ use itertools::Itertools;
 use pivotwell_catalog::Actor;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_formats::storage::PartSizes;
-use pivotwell_formats::write::{Draft, Writer as FileWriter};
+use pivotwell_formats::write::{Draft, MOST_FILES, Writer as FileWriter, too_many_files};
 use pivotwell_protocol::{Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals};
 use pivotwell_runtime::batch::is_json;
-use pivotwell_runtime::numerics::Rounding;
+use pivotwell_runtime::numerics::{Rounding, is_plain_numeric};
 use pivotwell_snapshot::WrittenFile;
 use pivotwell_sql::lower::Lowered;
-use pivotwell_sql::tables::{Outlet, Staging, print};
+use pivotwell_sql::tables::{Manner, Outlet, Staging, print};
 use tokio_util::sync::CancellationToken;
 
 use crate::storage::Proof;
@@ -188,6 +188,25 @@ impl Exporter {
         })
     }
 
+    fn partition_keys(&self) -> Result<Vec<usize>> {
+        let keys = &self.export.partition_by;
+        let invalid = |message| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
+        if !keys.is_empty() && keys.len() == self.schema.fields().len() {
+            return Err(invalid("PARTITION_BY leaves no column for the files".into()));
+        }
+        let position = |name: &String| match self.schema.fields().find(name) {
+            // Readers pass over such folders.
+            _ if name.starts_with(['_', '.']) => {
+                Err(invalid(format!("the name of partition column \"{name}\" cannot begin so")))
+            }
+            Some((at, it)) if !it.data_type().is_nested() || is_plain_numeric(it.data_type()) => {
+                Ok(at)
+            }
+            _ => Err(invalid(format!("column \"{name}\" has values that cannot name a folder"))),
+        };
+        keys.iter().map(position).collect()
+    }
+
     async fn one_file(&self, rows: Lowered, outlet: &Outlet, totals: &mut Totals) -> Result<Rows> {
         let draft = Box::new(Judged(outlet.draft(self.part_sizes.clone())?, self.verdict.clone()));
         let (mut file, footer) = (self.begin(draft)?, self.reservation.new_empty());
@@ -213,8 +232,14 @@ impl Exporter {
     async fn folder(&self, rows: Lowered, outlet: Outlet, totals: &mut Totals) -> Result<Rows> {
         let Writer { engine, record, .. } = &self.writer;
         let contested_until = self.publication.as_ref().and_then(|it| it.contested_until);
+        let (keys, owner) = (self.partition_keys()?, (engine.peers.own_id(), record.id));
+        let manner = match self.export.overwrites {
+            true => Manner::Overwriting,
+            false if keys.is_empty() => Manner::Plain,
+            false => Manner::Partitioned,
+        };
         let mut staging = loop {
-            match engine.tables.stage(outlet.clone(), engine.peers.own_id(), record.id).await {
+            match engine.tables.stage(outlet.clone(), owner, manner).await {
                 Err(error)
                     if error.state == SqlState::DUPLICATE_FILE
                         && Some(Instant::now()) < contested_until =>
@@ -224,7 +249,7 @@ impl Exporter {
                 staging => break staging?,
             }
         };
-        let outcome = self.fill(&mut staging, rows, totals).await;
+        let outcome = self.fill(&mut staging, rows, keys, totals).await;
         staging.abandon().await;
         outcome
     }
@@ -233,18 +258,24 @@ impl Exporter {
         &self,
         staging: &mut Staging,
         rows: Lowered,
+        partition_keys: Vec<usize>,
         totals: &mut Totals,
     ) -> Result<Rows> {
         let csv = self.export.csv.clone();
         let extension = if csv.is_some() { "csv" } else { "parquet" };
-        let target = Target::Folder(FolderTarget { location: staging.outlet().location(), csv });
-        let rows = rows.writing(target, self.schema.clone(), None, Vec::new())?;
+        let location = staging.outlet().location();
+        // No reader takes such a file for data.
+        let target = FolderTarget { location, csv, extension: "tmp".into(), partition_keys };
+        let rows = rows.writing(Target::Folder(target), self.schema.clone(), None, Vec::new())?;
         let mut files = self.while_wanted(self.writer.files_of(rows, totals, |_| ())).await?;
         // Even with no rows, a reader must find the columns.
         if files.is_empty() {
             let empty =
                 self.begin(staging.outlet().child("empty.tmp").draft(PartSizes::default())?)?;
             files.push(empty.finish(&self.reservation).await.map_err(to_error)?);
+        }
+        if files.len() > MOST_FILES && staging.manner != Manner::Plain {
+            return Err(too_many_files());
         }
         self.may_publish().await?;
         staging.publish(&files, extension, || self.verdict.propose(Ok(()))).await?;

@@ -60,7 +60,7 @@ impl Session {
             done = self.write(&step(statement, &load, bad_rows), Vec::new()).await?;
         }
         let mut notes = Vec::from_iter(load.rejects.as_ref().and_then(|it| it.note(rejected)));
-        if let Some((table, chosen)) = files {
+        if let Some((table, chosen)) = files.filter(|_| !self.has_published) {
             let (catalog, read, before) =
                 (self.tables().catalog().clone(), chosen.read(), chosen.loaded_before);
             notes

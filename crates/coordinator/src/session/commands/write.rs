@@ -8,6 +8,7 @@ use futures::FutureExt;
 use pivotwell_catalog::{AsOf, Change, Table};
 use pivotwell_protocol::{Result, SqlState};
 
+use super::iceberg::ForIceberg;
 use crate::session::context::Context;
 use crate::session::gathering::ComputedRows;
 use crate::session::history::Record;
@@ -15,7 +16,7 @@ use crate::session::outcome::Done;
 use crate::session::statement::Command;
 use crate::session::statement::materialized::Filling;
 use crate::session::stored_limit::StoredLimit;
-use crate::session::writes::{Staged, Writing};
+use crate::session::writes::{PlannedWrite, Staged, Writer, Writing};
 use crate::session::{Parameter, Statement, replacing};
 use crate::storage::Retry;
 
@@ -23,6 +24,12 @@ use crate::storage::Retry;
 const MOST_PLANS: usize = 32;
 /// Of a write that finds a disk full of earlier versions of tables.
 const MOST_TRIES_FOR_ROOM: usize = 3;
+
+pub enum Progress {
+    Made(Box<Made>),
+    /// It has only been planned.
+    ForIceberg(Box<Writer>, Box<ForIceberg>),
+}
 
 /// A write that has made its edits. Its transaction has yet to take the rest.
 pub struct Made {
@@ -41,7 +48,7 @@ pub async fn run(
     parameters: Vec<Parameter>,
     may_gather: bool,
     mut record: Option<Record>,
-) -> Result<Made> {
+) -> Result<Progress> {
     for _ in 1..MOST_TRIES_FOR_ROOM {
         let began = Instant::now();
         match run_once(context, statement, &parameters, may_gather, record.take()).boxed().await {
@@ -64,7 +71,7 @@ async fn run_once(
     parameters: &[Parameter],
     may_gather: bool,
     record: Option<Record>,
-) -> Result<Made> {
+) -> Result<Progress> {
     if let Some(deed) = statement.command.administrators_deed() {
         let catalog = context.tables.catalog().clone();
         context.engine.threads.finish(async move { catalog.require_admin(deed) }).await?;
@@ -74,7 +81,7 @@ async fn run_once(
         None => context.writer(statement).await?,
     };
     let catalog = context.tables.catalog().clone();
-    let (mut as_of, mut notice, mut limit) = (AsOf::default(), None, None);
+    let (mut as_of, mut notice, mut limit, mut outside) = (AsOf::default(), None, None, None);
     let plan = || context.request(statement, parameters.to_vec()).plan_write(may_gather).boxed();
     let planned = writer.plan(async {
         let latest = async move {
@@ -88,7 +95,14 @@ async fn run_once(
                 planned = plan().await;
             }
         }
-        let planned = planned?;
+        let planned = match planned? {
+            Some(PlannedWrite::Stored(writing)) => Some(*writing),
+            Some(PlannedWrite::Iceberg(write)) => {
+                outside = Some(write);
+                None
+            }
+            None => None,
+        };
         if let Some(Writing { change: change @ Change::Create { replace: true, .. }, .. }) =
             &planned
         {
@@ -112,6 +126,9 @@ async fn run_once(
         Ok(planned)
     });
     let planned = planned.await;
+    if let Some(write) = outside.filter(|_| planned.is_ok()) {
+        return Ok(Progress::ForIceberg(writer.into(), write));
+    }
     writer.limit = limit;
     let writing = planned.as_ref().ok().and_then(Option::as_ref);
     let verb = writing.and_then(Writing::verb);
@@ -135,5 +152,6 @@ async fn run_once(
     };
     let notice = notice.filter(|_| context.variables.wants_notices());
     let returned = staged.returned.take().map(Box::new);
-    Ok(Made { done: Done { notice, returned, ..Done::tagged(tag) }, staged, appended, computed })
+    let done = Done { notice, returned, ..Done::tagged(tag) };
+    Ok(Progress::Made(Made { done, staged, appended, computed }.into()))
 }

@@ -8,7 +8,7 @@ use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
 use pivotwell_catalog::encoding::SentBatch;
-use pivotwell_catalog::{QualifiedName, conflict};
+use pivotwell_catalog::{QualifiedName, WrittenName, conflict};
 use pivotwell_dialect::{
     RowCheck, TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces,
     written_cast,
@@ -16,7 +16,7 @@ use pivotwell_dialect::{
 use pivotwell_protocol::{BadRows, Error, Format, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{
-    Creation, Insertion, Modification, Source, UploadedColumns, written_name,
+    Creation, Insertion, Modification, Source, UploadedColumns, take_partitioning, written_name,
 };
 
 use super::{Planned, Request};
@@ -29,6 +29,8 @@ use crate::session::statement::{Command, as_statement};
 
 enum Kind {
     Create(Creation, Source),
+    /// With its partitioning.
+    CreateInIceberg(Creation, Source, Vec<(String, String)>),
     Insert(Insertion, Box<ast::Query>),
     Modify(Box<Modification>),
 }
@@ -39,8 +41,10 @@ impl Request {
         self.purpose = Purpose::Describing;
         let query = match self.kind()? {
             Kind::Modify(modification) => return self.describe_modification(&modification).await,
-            Kind::Create(_, Source::Listed { columns, rows }) => rows.unwrap_or(columns),
-            Kind::Create(_, Source::Query(query)) => query,
+            Kind::Create(_, source) | Kind::CreateInIceberg(_, source, _) => match source {
+                Source::Listed { columns, rows } => rows.unwrap_or(columns),
+                Source::Query(query) => query,
+            },
             Kind::Insert(insertion, query) => {
                 self.stored_in =
                     Destination { columns: insertion.column_types(), part: Part::Whole };
@@ -76,6 +80,9 @@ impl Request {
         match self.kind()? {
             Kind::Modify(modification) => self.plan_modification(*modification).await.map(Some),
             Kind::Create(creation, source) => self.plan_creation(creation, source).await,
+            Kind::CreateInIceberg(creation, source, partitioning) => {
+                self.plan_in_iceberg(creation, source, partitioning).await
+            }
             Kind::Insert(insertion, query) => {
                 if may_gather && let Some(rows) = self.computed(&insertion, &query).await? {
                     let (layout, computed) = (insertion.layout, Some(SentBatch(rows)));
@@ -95,12 +102,13 @@ impl Request {
         };
         let into =
             self.host.tables.insertion_into(&load.table, &load.columns, &self.principal()?)?;
+        check_load(load, &into)?;
         Ok(UploadedColumns::of(&into))
     }
 
     async fn plan_load(
         &mut self,
-        Load { table, columns, forced, source, format, rejects, .. }: &Load,
+        load @ Load { table, columns, forced, source, format, rejects, .. }: &Load,
     ) -> Result<SentWrite> {
         let (tables, who) = (&self.host.tables, self.principal()?);
         let (insertion, location, uploaded) = match source {
@@ -116,6 +124,7 @@ impl Request {
                 ));
             }
         };
+        check_load(load, &insertion)?;
         let zone = self.viewer.variables.time_zone();
         let (mut state, files) =
             self.host.tables.load(&insertion, forced, location, uploaded, format.clone(), &zone)?;
@@ -128,6 +137,7 @@ impl Request {
                     &columns,
                     &self.principal()?,
                 )?;
+                check_load(load, &aside)?;
                 let message = "REJECTS must name another table than the one that is loaded";
                 Some(aside)
                     .filter(|it| it.table.id != insertion.table.id)
@@ -139,18 +149,56 @@ impl Request {
         Ok(SentWrite { creates: None, layout: insertion.layout, rows, ..Default::default() })
     }
 
+    /// Fails unless it is allowed. False if the table exists, and the statement is content with that.
+    fn is_to_create(&self, creation: &Creation) -> Result<bool> {
+        let (directory, name) =
+            (self.host.tables.directory()?, QualifiedName::from_text(&creation.name));
+        match directory.check_creation(&self.principal()?, &name, "table", creation.replace) {
+            Err(it) if creation.if_not_exists && it.state == SqlState::DUPLICATE_TABLE => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+
+    async fn plan_in_iceberg(
+        &mut self,
+        creation: Creation,
+        source: Source,
+        partitioning: Vec<(String, String)>,
+    ) -> Result<Option<SentWrite>> {
+        let name = QualifiedName::from_text(&creation.name);
+        let written = WrittenName { schema: Some(name.schema.clone()), name: name.name.clone() };
+        self.host.tables.discover(&self.principal()?, &written)?;
+        let replaces = self.host.tables.directory()?.relation(&name).is_ok();
+        if !self.is_to_create(&creation)? {
+            return Ok(None);
+        }
+        let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
+        let pinned = self.pin_query(query.clone()).await?;
+        let (state, written) = self.bind(pinned).await?;
+        let written = pivotwell_dialect::print_vectors(written, |_| true).map_err(to_error)?;
+        let columns = self.optimize(state.clone(), written.clone())?.schema;
+        let tables = &self.host.tables;
+        let mut insertion = creation.stage_in_iceberg(tables, &columns, partitioning, replaces)?;
+        let rows = match source {
+            Source::Query(_) => Some(self.lower_into(&insertion, state, written).await?),
+            Source::Listed { rows: None, .. } => None,
+            Source::Listed { rows: Some(mut rows), .. } => {
+                insertion.prepare_values(&mut rows);
+                Some(self.assigned(&insertion, rows).await?)
+            }
+        };
+        let (rows, if_not_exists) = (rows.map(Into::into), creation.if_not_exists);
+        Ok(Some(SentWrite { rows, if_not_exists, ..Default::default() }))
+    }
+
     pub(super) async fn plan_creation(
         &mut self,
         creation: Creation,
         source: Source,
     ) -> Result<Option<SentWrite>> {
         let Creation { ref name, replace, if_not_exists, .. } = creation;
-        let (directory, full) = (self.host.tables.directory()?, QualifiedName::from_text(name));
-        match directory.check_creation(&self.principal()?, &full, "table", replace) {
-            Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
-                return Ok(None);
-            }
-            checked => checked?,
+        if !self.is_to_create(&creation)? {
+            return Ok(None);
         }
         let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
         let pinned = self.pin_query(query.clone()).await?;
@@ -218,6 +266,7 @@ impl Request {
         let is_small = self.statement.text.len() < MOST_INSERT_BYTES / 8;
         if !is_small
             || !matches!(*query.body, ast::SetExpr::Values(_))
+            || insertion.is_into_iceberg()
             || !insertion.can_be_gathered()
             || self.is_under_policies(insertion)?
         {
@@ -247,7 +296,7 @@ impl Request {
         let verdicts = self.verdicts(insertion, &[RowCheck::Inserted]).await?;
         let plan = insertion.check_policies(insertion.assign(plan, defaults)?, verdicts);
         let plan = insertion.check_rows(plan.map_err(to_error)?, 0, None)?;
-        let plan = insertion.check_keys(plan, existing)?;
+        let plan = insertion.partitioned(insertion.check_keys(plan, existing)?)?;
         let Planned { state, plan, .. } = self.optimize(state, plan)?;
         let lowered = lower(&plan, &state).await?;
         if reads_table { self.hidden_unless_readable(lowered, insertion) } else { Ok(lowered) }
@@ -297,14 +346,21 @@ impl Request {
             return Err(pivotwell_dialect::no_past_of("of the table that a statement changes"));
         }
         match statement {
-            ast::Statement::CreateTable(create) => {
+            ast::Statement::CreateTable(mut create) => {
                 parameters::check_none(&create.columns)?;
 
                 let (directory, written) =
                     (self.host.tables.directory()?, written_name(&create.name)?);
                 let name = directory.place(&self.principal()?, &written, create.temporary)?;
-                Creation::of(create, &name, &self.statement.text, &self.origin())
-                    .map(|(it, source)| Kind::Create(it, source))
+                let is_attached = directory.namespace_of(&name.schema).is_some();
+                let partitioning =
+                    is_attached.then(|| take_partitioning(&mut create)).transpose()?;
+                let (creation, source) =
+                    Creation::of(create, &name, &self.statement.text, &self.origin())?;
+                Ok(match partitioning {
+                    Some(partitioning) => Kind::CreateInIceberg(creation, source, partitioning),
+                    None => Kind::Create(creation, source),
+                })
             }
             ast::Statement::Insert(insert) if insert.on.is_none() && insert.returning.is_none() => {
                 self.host
@@ -317,6 +373,17 @@ impl Request {
             )),
         }
     }
+}
+
+/// Those kinds of load rest on a transaction of ours, which an Iceberg table is no part of.
+fn check_load(load: &Load, into: &Insertion) -> Result<()> {
+    let is_plain = matches!(load.source, LoadSource::Location(_))
+        && load.new_files.is_none()
+        && load.rejects.is_none();
+    (is_plain || !into.is_into_iceberg()).then_some(()).ok_or_else(|| {
+        Error::unsupported("COPY with STDIN, NEW_FILES or REJECTS for an Iceberg table")
+            .with_hint("Load a stored table, and INSERT from that.")
+    })
 }
 
 fn changes_the_past(statement: &ast::Statement) -> bool {

@@ -6,7 +6,8 @@ use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use pivotwell_dialect::folded;
+use itertools::Itertools;
+use pivotwell_dialect::{folded, quote_identifier};
 use pivotwell_formats::csv::has_single_bytes;
 use pivotwell_protocol::{Csv, Error, File, Format, JsonLines, Result, SqlState};
 use pivotwell_sql::tables::{
@@ -81,9 +82,36 @@ pub struct Export {
     pub location: String,
     /// With none, it writes Parquet.
     pub csv: Option<Csv>,
+    /// The columns whose values name its folders. The query is sorted by them.
+    pub partition_by: Vec<String>,
+    /// It may take the place of an earlier export to its folder.
+    pub overwrites: bool,
 }
 
 impl Export {
+    fn new(
+        mut query: Statement,
+        location: String,
+        csv: Option<Csv>,
+        (partition_by, overwrites): (Vec<String>, Option<bool>),
+    ) -> Result<Self> {
+        if let Some(twice) = partition_by.iter().duplicates().next() {
+            return Err(Error::duplicate_column(twice));
+        }
+        if extension(&location).is_some() && (!partition_by.is_empty() || overwrites == Some(false))
+        {
+            return Err(Error::unsupported("PARTITION_BY or OVERWRITE false for one file")
+                .with_hint("End a folder's name in /."));
+        }
+        if !partition_by.is_empty() {
+            let keys = partition_by.iter().map(|it| quote_identifier(it)).join(", ");
+            let sorted = format!("SELECT * FROM ({}\n) AS exported ORDER BY {keys}", query.text);
+            let sorted = Statement::parse_all(&sorted).map_err(Error::unlocated)?.pop();
+            query = sorted.ok_or_else(|| Error::internal("COPY has no query"))?.unlocated();
+        }
+        Ok(Self { query, location, csv, partition_by, overwrites: overwrites == Some(true) })
+    }
+
     /// A location that ends in a slash, or whose name has no extension, is a folder.
     pub fn is_one_file(&self) -> bool {
         extension(&self.location).is_some()
@@ -113,10 +141,12 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
         let query = source(parser, piece, to)?;
         parser.expect_keyword_is(K::TO).map_err(syntax)?;
         let location = location(parser)?;
-        let given = Given::parse(parser)?;
+        let mut given = Given::parse(parser)?;
         if given.rejects.is_some() {
             return Err(Error::unsupported("REJECTS in COPY TO"));
         }
+        let overwrites = given.options.take("overwrite").map(|it| switch("overwrite", &it));
+        let folders = (std::mem::take(&mut given.partition_by), overwrites.transpose()?);
         let (format, forced) = given.for_files(&location)?;
         let csv = if let Format::Csv(csv) = format { Some(csv) } else { None };
         if forced != ForcedColumns::default() {
@@ -128,7 +158,7 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
             return Err(Error::unsupported("this format for COPY TO a file")
                 .with_hint("Add (FORMAT csv) or (FORMAT parquet). Text is written in UTF-8."));
         }
-        return Ok(Command::Export(Box::new(Export { query, location, csv })));
+        return Ok(Command::Export(Box::new(Export::new(query, location, csv, folders)?)));
     }
     parser.advance_token();
     let table = parser.parse_object_name(false).map_err(syntax)?;
@@ -137,6 +167,9 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
     parser.expect_keyword_is(K::FROM).map_err(syntax)?;
     let location = (!parser.parse_keyword(K::STDIN)).then(|| location(parser)).transpose()?;
     let mut given = Given::parse(parser)?;
+    if !given.partition_by.is_empty() {
+        return Err(Error::unsupported("PARTITION_BY in COPY FROM"));
+    }
     let (new_files, rejects) = (given.new_files()?, given.rejects()?);
     let (source, (format, forced)) = match location {
         Some(location) => (LoadSource::Location(location.clone()), given.for_files(&location)?),
@@ -189,6 +222,7 @@ struct Given {
     is_stored_as: bool,
     forced: ForcedColumns,
     rejects: Option<ObjectName>,
+    partition_by: Vec<String>,
     options: Options,
 }
 
@@ -197,10 +231,11 @@ impl Given {
         let stored_as =
             parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
         let (mut forced, is_stored_as) = (ForcedColumns::default(), stored_as.is_some());
-        let mut rejects = None;
-        let mut options = Options::new(options(parser, &mut forced, &mut rejects)?);
+        let (mut rejects, mut partition_by) = (None, Vec::new());
+        let given = options(parser, &mut forced, &mut rejects, &mut partition_by)?;
+        let mut options = Options::new(given);
         let format = stored_as.or_else(|| options.take("format")).map(|it| it.to_lowercase());
-        Ok(Self { format, is_stored_as, forced, rejects, options })
+        Ok(Self { format, is_stored_as, forced, rejects, partition_by, options })
     }
 
     fn new_files(&mut self) -> Result<Option<ChangedFiles>> {
@@ -293,11 +328,10 @@ fn options(
     parser: &mut Parser,
     forced: &mut ForcedColumns,
     rejects: &mut Option<ObjectName>,
+    partition_by: &mut Vec<String>,
 ) -> Result<Vec<(String, String)>> {
     if parser.parse_keywords(&[K::PARTITIONED, K::BY]) {
-        let message = "COPY does not write partitions";
-        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_hint("Copy each partition to a folder of its own, such as 'scans/year=2026/'."));
+        partition_by.extend(columns(parser)?);
     }
     let _ = parser.parse_one_of_keywords(&[K::WITH, K::OPTIONS]);
     let (is_list, mut given) = (parser.consume_token(&Token::LParen), Vec::<(String, _)>::new());
@@ -308,7 +342,10 @@ fn options(
         let stands_alone = !is_list || ends(parser) || parser.peek_token() == Token::Comma;
         match &*name {
             "csv" | "binary" if stands_alone => given.push(("format".into(), name)),
-            "header" | "freeze" | "new_files" if stands_alone => given.push((name, "true".into())),
+            "header" | "freeze" | "new_files" | "overwrite" if stands_alone => {
+                given.push((name, "true".into()))
+            }
+            "partition_by" => partition_by.extend(columns(parser)?),
             "rejects" if rejects.is_none() => {
                 *rejects = Some(parser.parse_object_name(false).map_err(syntax)?);
             }

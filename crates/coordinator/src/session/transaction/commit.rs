@@ -71,7 +71,7 @@ impl Session {
                 Ok(outcome) => self.apply_assignments(&statement.command, outcome).await,
                 failed => failed,
             };
-            if outcome.is_ok() && statement.is_transactional_write() {
+            if outcome.is_ok() && statement.is_transactional_write() && !self.has_published {
                 outcome = self.commit_even_if_idle().await.and(outcome);
             }
             let write = self.unrecorded.take();

@@ -8,7 +8,7 @@ use pivotwell_catalog::Table;
 use pivotwell_protocol::Result;
 
 use crate::session::commands::restore_backup;
-use crate::session::commands::write::{self, Made};
+use crate::session::commands::write::{self, Made, Progress};
 use crate::session::merging::Merge;
 use crate::session::statement::backup::RestoreBackup;
 use crate::session::writes::Staged;
@@ -25,8 +25,14 @@ impl Session {
     ) -> Result<Done> {
         let open = self.transaction.as_mut().map(|it| (it.may_gather, it.ungathered.take()));
         let (may_gather, record) = open.unwrap_or_default();
-        let Made { done, staged, appended, computed } =
+        let progress =
             write::run(&self.context(), statement, parameters, may_gather, record).await?;
+        let Made { done, staged, appended, computed } = match progress {
+            Progress::Made(made) => *made,
+            Progress::ForIceberg(writer, write) => {
+                return Box::pin(self.write_to_iceberg(statement, *writer, *write)).await;
+            }
+        };
         if let Some((write, rows)) = staged.write.as_ref().zip(staged.repeatable) {
             self.keep_recipe(write, rows);
         }

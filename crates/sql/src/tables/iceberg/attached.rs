@@ -210,6 +210,21 @@ impl Tables {
         Ok(())
     }
 
+    /// Makes a table of one that `maker` has just created in its catalog, and gives it to them.
+    pub async fn adopt(&self, name: QualifiedName, maker: Actor) -> Result<()> {
+        self.discover(vec![name.clone()]).await?;
+        self.off_the_runtime(move |shared| {
+            let own = shared.catalog.begin(pivotwell_catalog::Scope::Change);
+            let directory = own.directory()?;
+            let maker = directory.users.by_id(directory.principal(&maker)?.role.0);
+            let Some(owner) = maker.map(|it| it.name.clone()) else { return Ok(()) };
+            own.act_as(Identity::trusted("pivotwell").into());
+            own.change_directory([DirectoryChange::SetRelationOwner { name, owner }])?;
+            own.commit(&Default::default())
+        })
+        .await
+    }
+
     fn rest_catalog(&self, catalog: &AttachedCatalog) -> Result<Arc<RestCatalog>> {
         self.0.rest_catalogs.get(&catalog.location, &catalog.warehouse, &self.0.places)
     }

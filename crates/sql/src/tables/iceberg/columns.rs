@@ -4,11 +4,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema as Columns, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, Fields, Schema as Columns, SchemaRef, TimeUnit};
 use iceberg::scan::FileScanTask;
 use iceberg::spec::{
-    Literal, MappedField, NestedField, PrimitiveLiteral, PrimitiveType, Schema, TableMetadata,
-    Transform, Type,
+    Literal, MappedField, NestedField, PrimitiveLiteral, PrimitiveType, Schema, StructType,
+    TableMetadata, Transform, Type,
 };
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -71,6 +71,24 @@ fn with_id(field: &NestedField, names: MappedNames) -> Field {
         names.map(|it| (MAPPED_NAMES.to_owned(), it.get(&field.id).cloned().unwrap_or_default()));
     Field::new(&field.name, arrow_type(&field.field_type, names), true)
         .with_metadata([id].into_iter().chain(mapped).collect())
+}
+
+/// As a file must have them: with their ids, and with no room for NULL where they are required.
+pub fn as_written(fields: &StructType) -> Fields {
+    fn written(field: &NestedField) -> Field {
+        let data_type = match &*field.field_type {
+            Type::Primitive(PrimitiveType::Fixed(size)) => DataType::FixedSizeBinary(*size as i32),
+            Type::Struct(fields) => DataType::Struct(as_written(fields)),
+            Type::List(list) => DataType::List(written(&list.element_field).into()),
+            Type::Map(map) => {
+                let (key, value) = (written(&map.key_field), written(&map.value_field));
+                Field::new_map("", "key_value", key, value, false, true).data_type().clone()
+            }
+            other => arrow_type(other, None),
+        };
+        with_id(field, None).with_data_type(data_type).with_nullable(!field.required)
+    }
+    fields.fields().iter().map(|it| written(it)).collect()
 }
 
 pub fn check(schema: &Schema) -> Result<()> {

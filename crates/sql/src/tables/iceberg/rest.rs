@@ -61,6 +61,13 @@ pub struct Answer {
     pub status: StatusCode,
     body: bytes::Bytes,
     retry_after: Option<Duration>,
+    /// An earlier try of the request may have taken effect, or may yet.
+    pub follows_doubt: bool,
+}
+
+#[derive(Deserialize)]
+struct Loaded<T> {
+    metadata: T,
 }
 
 /// A table's name in its catalog.
@@ -130,16 +137,24 @@ impl RestCatalog {
         self.metadata_in(&answer, table).map(Some)
     }
 
+    /// The same for a write, which must understand all of the metadata as it is.
+    pub async fn load_exactly(&self, table: &TablePath) -> Result<Option<TableMetadata>> {
+        let answer = self.ask(Method::GET, &self.table_url(table).await?, None).await?;
+        if answer.status == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        self.metadata_in(&answer, table)?;
+        let unusual =
+            |_| Error::unsupported(format!("writing to {table}, whose metadata is unusual,"));
+        self.parse(&answer).map(|Loaded { metadata }| Some(metadata)).map_err(unusual)
+    }
+
     pub fn no_table(&self, table: &TablePath) -> Error {
         let message = format!("the Iceberg catalog {} has no table {table}", self.url);
         Error::new(SqlState::UNDEFINED_TABLE, message)
     }
 
     pub fn metadata_in(&self, answer: &Answer, table: &TablePath) -> Result<TableMetadata> {
-        #[derive(Deserialize)]
-        struct Loaded<T> {
-            metadata: T,
-        }
         self.parse(answer).map(|Loaded { metadata }| metadata).or_else(|_| {
             let Loaded { metadata } = self.parse(answer)?;
             let what = format!("a type or a feature in the metadata of {table}");
@@ -226,7 +241,7 @@ impl RestCatalog {
     pub async fn ask(&self, method: Method, url: &str, body: Option<&Value>) -> Result<Answer> {
         let url = Url::parse(url).map_err(|_| self.failure().with_detail("Its address is bad."))?;
         self.login.check(&url)?;
-        let mut refused = None;
+        let (mut refused, mut follows_doubt) = (None, false);
         loop {
             let exchange = |server: String, form: Vec<(&'static str, String)>| async move {
                 self.parse(&self.send(self.client.post(server).form(&form)).await?)
@@ -235,9 +250,10 @@ impl RestCatalog {
             let request = self.client.request(method.clone(), url.clone());
             let request = token.iter().fold(request, RequestBuilder::bearer_auth);
             let answer = self.send(body.into_iter().fold(request, RequestBuilder::json)).await?;
+            follows_doubt |= answer.follows_doubt;
             if !matches!(answer.status.as_u16(), 401 | 419) || refused.is_some() || token.is_none()
             {
-                return Ok(answer);
+                return Ok(Answer { follows_doubt, ..answer });
             }
             refused = token;
         }
@@ -245,6 +261,7 @@ impl RestCatalog {
 
     async fn send(&self, request: RequestBuilder) -> Result<Answer> {
         let (mut tries, mut failures, mut left) = (0, 0, LONGEST_WAIT);
+        let mut follows_doubt = false;
         loop {
             let again = request.try_clone().ok_or_else(|| self.failure())?;
             let answer = Answer::to(again).await;
@@ -263,8 +280,10 @@ impl RestCatalog {
                 Err(cause) => after_failure().filter(|_| !cause.is_timeout()),
             };
             let Some(pause) = pause.filter(|it| *it <= left) else {
-                return answer.map_err(|cause| self.unanswered(cause));
+                let answer = answer.map_err(|cause| self.unanswered(cause))?;
+                return Ok(Answer { follows_doubt, ..answer });
             };
+            follows_doubt |= !answer.is_ok_and(|it| it.status == StatusCode::TOO_MANY_REQUESTS);
             left -= pause;
             tokio::time::sleep(pause).await;
         }
@@ -326,7 +345,8 @@ impl Answer {
                 value.parse().ok().or_else(|| Some(until()? - chrono::Utc::now().timestamp()))?;
             Some(Duration::from_secs(seconds.max(1).unsigned_abs()))
         });
-        Ok(Self { status: response.status(), retry_after, body: response.bytes().await? })
+        let (status, body) = (response.status(), response.bytes().await?);
+        Ok(Self { status, retry_after, body, follows_doubt: false })
     }
 }
 

@@ -28,6 +28,8 @@ use super::filter::Filter;
 use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery, views};
 use crate::lower::Lowered;
 use crate::system;
+use crate::tables::IcebergTarget;
+use crate::tables::insertion::{InsertionTarget, UNSAVED};
 use crate::tables::load::{NAMELESS, pin_uploaded};
 use crate::tables::{ChosenFiles, PinnedTable, Selection, Tables};
 use pivotwell_executor::program::{Program, SentTable};
@@ -68,6 +70,8 @@ pub struct TableServer {
     pub chosen: Option<Arc<ChosenFiles>>,
     /// That of the earlier version of a table that was last asked for.
     pub past_loads: Option<LoadHistory>,
+    /// Set if the table that the statement was last given to write to is Iceberg's.
+    pub iceberg: Mutex<Option<IcebergTarget>>,
 }
 
 impl TableServer {
@@ -88,6 +92,7 @@ impl TableServer {
             uploaded: Vec::new(),
             chosen: None,
             past_loads: None,
+            iceberg: Mutex::default(),
         }
     }
 
@@ -146,10 +151,13 @@ impl TableServer {
                 names.retain(|name| !self.listed.contains(name));
                 encode(self.grow(names).await)
             }
-            Question::Stored(name) => encode(tables.stored_table(&name).map(|(table, layout)| {
-                let table = self.written.insert(table);
-                (Table { statistics: Statistics::default(), ..Table::clone(table) }, layout)
-            })),
+            Question::Stored(name) => encode(self.stored(&name)),
+            Question::ToInsertInto { table, overwrites } => {
+                encode(self.insertion_target(&table, overwrites).await)
+            }
+            Question::StageIceberg(new) => encode(
+                tables.stage_iceberg_table(new).await.and_then(|it| self.aim_at(it, UNSAVED)),
+            ),
             Question::Past(name) => encode(self.past(&name)),
             Question::Outlines(names) => encode(
                 names
@@ -197,6 +205,32 @@ impl TableServer {
             true => Err(conflict(&written.definition.name)),
             false => Ok(written),
         }
+    }
+
+    fn stored(&mut self, name: &str) -> Result<(Table, Layout)> {
+        let (table, layout) = self.tables.stored_table(name)?;
+        let table = self.written.insert(table);
+        Ok((Table { statistics: Statistics::default(), ..Table::clone(table) }, layout))
+    }
+
+    async fn insertion_target(&mut self, name: &str, overwrites: bool) -> Result<InsertionTarget> {
+        if let Some(table) = self.tables.catalog().table(name)
+            && let Some(target) = self.tables.iceberg_target(&table, overwrites).await?
+        {
+            return self.aim_at(target, table.id);
+        }
+        *self.iceberg.get_mut() = None;
+        let (table, layout) = self.stored(name)?;
+        Ok(InsertionTarget { table, layout, partition_keys: None })
+    }
+
+    fn aim_at(&mut self, target: IcebergTarget, id: i64) -> Result<InsertionTarget> {
+        let target = self.iceberg.get_mut().insert(target);
+        Ok(InsertionTarget {
+            table: Table::new(id, target.definition.clone(), Statistics::default()),
+            layout: target.layout(),
+            partition_keys: Some(target.partition_keys()?),
+        })
     }
 
     fn past(&mut self, name: &str) -> Result<[(Table, Layout); 2]> {
