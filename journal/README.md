@@ -135,6 +135,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Who plans an Iceberg table?](iceberg-by-ids.md) | Its library still, which is shown a table whose names and types never changed. |
 | [How is a table of 100,000 files planned?](many-files.md) | An unread file gets a nominal count of rows, which the worker scales. |
 | [How is the lake written once?](writing-to-the-lake.md) | An Iceberg commit names the snapshot that it follows. An overwrite is one mark in its folder. |
+| [How does single sign-on fit the users?](single-sign-on.md) | A token is the password of the name `sso`, and its user is an ordinary one, made at the first login. |
 | [How do row policies hide rows?](row-policies.md) | A table under a policy is resolved as a hiding view of itself. |
 | [How is a catalog attached, and a file loaded once?](attaching-and-new-files.md) | Its tables become external tables here. A file is noted in the commit of its rows. |
 | [How do rows get in and out?](copy-and-deletes.md) | Through a staging folder. The coordinator cuts CSV, and reads Iceberg's deletes once. |

@@ -1,6 +1,6 @@
-import { useMutation } from "@tanstack/react-query";
+import { useMutation, useQuery } from "@tanstack/react-query";
 import { announceLogin } from "./api/account";
-import { post, problemOf } from "./api/client";
+import { get, post, problemOf } from "./api/client";
 import { cache } from "./api/hooks";
 import { ProblemNote } from "./parts/Notes";
 
@@ -13,6 +13,7 @@ export function Login() {
       return cache.resetQueries();
     },
   });
+  const sso = useQuery({ queryKey: ["sso"], queryFn: () => get<boolean>("sso") });
   return (
     <form
       className="card login"
@@ -38,6 +39,11 @@ export function Login() {
       <button type="submit" className="primary" disabled={logIn.isPending}>
         Log in
       </button>
+      {sso.data && (
+        <button type="button" onClick={() => window.location.assign("/sso/start")}>
+          Use single sign-on
+        </button>
+      )}
     </form>
   );
 }

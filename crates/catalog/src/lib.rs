@@ -95,7 +95,7 @@ pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table, undefined as undefined_table};
 pub use uncommitted::{Commit, KeysInDoubt, QueryReads, Reading, Scope, WholeRead};
-pub use users::{Author, PUBLIC, User, UserChange, UserOptions, Users};
+pub use users::{Author, PUBLIC, SIGNS_ON, User, UserChange, UserOptions, Users};
 pub use views::{FullNames, Reads, View, Views};
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.

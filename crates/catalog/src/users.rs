@@ -18,6 +18,8 @@ pub(crate) const VERSION: &str = "users";
 /// Stands for every user in a grant.
 pub const PUBLIC: &str = "public";
 const PUBLIC_ID: i64 = 0;
+/// Begins the verifier of one who has no password, but an account at an identity provider.
+pub const SIGNS_ON: &str = "OIDC$";
 /// One more ends all of the user's tokens.
 const MOST_ENDED_TOKENS: usize = 256;
 const SECRET_BYTES: usize = 32;
@@ -151,6 +153,10 @@ impl User {
             verifier: fingerprint(self.verifier.as_ref()),
             token_key: fingerprint(&self.token_key),
         }
+    }
+
+    pub fn signs_on(&self) -> bool {
+        self.verifier.as_ref().is_some_and(|it| it.starts_with(SIGNS_ON))
     }
 
     fn is_locked_out(&self) -> bool {

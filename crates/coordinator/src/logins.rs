@@ -2,9 +2,12 @@
 //!
 //! Until a user is created, only clients on loopback connect: under any name, as administrators.
 //! From then on everyone proves a password, and from beyond loopback only over TLS. A refusal looks
-//! and lasts the same whether the name or the password was wrong.
+//! and lasts the same whether the name or the password was wrong. With an identity provider, a
+//! client may [show a token](sign_on) in place of both.
 
+pub mod oidc;
 mod scram;
+mod sign_on;
 mod throttle;
 mod token;
 
@@ -17,10 +20,12 @@ use pivotwell_catalog::{
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
+use crate::session::Engine;
 use parking_lot::Mutex;
-use pivotwell_listener::{ListenerConfig, Peer, is_local};
+use pivotwell_listener::{ListenerConfig, OidcConfig, Peer, is_local};
 use ring::hmac;
 pub use scram::{Binding, Exchange, Verifier};
+pub use sign_on::{SSO_GROUP, SSO_USER};
 use throttle::Throttle;
 use tokio::time::Instant;
 
@@ -29,6 +34,7 @@ const FIRST_USER: &str = "admin";
 
 pub struct Logins {
     catalog: Catalog,
+    pub provider: Option<oidc::Provider>,
     throttle: Throttle,
     latest: Mutex<Option<Arc<Directory>>>,
     /// Held while the users are read for those who have not logged in.
@@ -84,6 +90,8 @@ pub enum Challenge {
     /// Nothing, since there are no users.
     Waived(Identity),
     Password(Box<Claim>),
+    /// Send a token of the identity provider.
+    Token,
 }
 
 /// A name that a client has given, and not yet proved.
@@ -97,8 +105,12 @@ pub struct Claim {
 
 impl Logins {
     pub fn new(catalog: Catalog) -> Self {
-        let (throttle, latest, last_read) = Default::default();
-        Self { catalog, throttle, latest, last_read }
+        let (provider, throttle, latest, last_read) = Default::default();
+        Self { catalog, provider, throttle, latest, last_read }
+    }
+
+    pub fn with_provider(self, oidc: Option<OidcConfig>) -> Result<Self> {
+        Ok(Self { provider: oidc.map(oidc::Provider::new).transpose()?, ..self })
     }
 
     /// The users and their groups as of the last login, or the last statement of one who has an account.
@@ -152,6 +164,9 @@ impl Logins {
             check_name_length(name)?;
             return Ok(Challenge::Waived(Identity::trusted(name)));
         }
+        if name == SSO_USER && self.provider.is_some() && users.named(name).is_none() {
+            return Ok(Challenge::Token);
+        }
         let decoy = Verifier::decoy(&users.decoy_key, name);
         let verifier = users.named(name).and_then(verifier_of).unwrap_or(decoy);
         Ok(Challenge::Password(Box::new(Claim { peer, name: name.into(), users, verifier })))
@@ -172,13 +187,7 @@ impl Logins {
             // The password may have been changed since the verifier was taken.
             let users = self.users_for_strangers().await?;
             if let Some(user) = users.named(&name).filter(|now| now.token_key == then.token_key) {
-                let token = token::issue(&name, Some(&user.token_key), chrono::Utc::now());
-                self.catalog.audit().note_login(
-                    (&user.identity()).into(),
-                    peer.ip.to_string(),
-                    true,
-                );
-                return Ok(Login { identity: user.identity(), token });
+                return Ok(self.let_in(user, peer));
             }
         }
         // A name that is nobody's may be a password in the wrong field.
@@ -190,11 +199,17 @@ impl Logins {
         Err(Error::new(SqlState::INVALID_PASSWORD, message))
     }
 
-    /// For protocols that send the password itself.
-    pub async fn check(&self, peer: Peer, user: &str, password: &str) -> Result<Login> {
+    fn let_in(&self, user: &User, peer: Peer) -> Login {
+        let token = token::issue(&user.name, Some(&user.token_key), chrono::Utc::now());
+        self.catalog.audit().note_login((&user.identity()).into(), peer.ip.to_string(), true);
+        Login { identity: user.identity(), token }
+    }
+
+    async fn check(&self, peer: Peer, user: &str, password: &str) -> Result<Login> {
         let claim = match self.challenge(peer, user).await? {
             Challenge::Waived(identity) => return Ok(Login::without_account(identity)),
             Challenge::Password(claim) => *claim,
+            Challenge::Token => return Err(login_ended()),
         };
         let (guessers, deadline) = (self.throttle.guessers(peer.ip, user), Throttle::deadline());
         let (verifier, password) = (claim.verifier.clone(), password.to_owned());
@@ -308,6 +323,18 @@ impl Logins {
         let directory =
             blocking(move || catalog.refresh().and_then(|()| catalog.directory())).await?;
         Ok(self.latest.lock().insert(directory).users.clone())
+    }
+}
+
+impl Engine {
+    /// For protocols that send the password itself.
+    pub async fn log_in(&self, peer: Peer, user: &str, password: &str) -> Result<Login> {
+        match user == SSO_USER
+            && matches!(self.logins.challenge(peer, user).await?, Challenge::Token)
+        {
+            true => self.sign_on(peer, password, None).await,
+            false => self.logins.check(peer, user, password).await,
+        }
     }
 }
 

@@ -63,8 +63,12 @@ pub fn run(
 ) -> BoxFuture<'static, Result<()>> {
     Box::pin(async move {
         // The coordinators bound the number of sessions.
-        let listening =
-            ListenerConfig { tls: config.tls, admin_password: None, max_connections: 0 };
+        let listening = ListenerConfig {
+            tls: config.tls,
+            admin_password: None,
+            max_connections: 0,
+            oidc: None,
+        };
         let gateway = Arc::new(Gateway {
             listeners: Listeners::new(&listening)?,
             coordinators: Coordinators::new(&config.coordinators, config.authority)?,

@@ -116,7 +116,7 @@ impl Relay {
         has_replied: &mut bool,
     ) -> Result<Option<Link>> {
         /// The `Authentication` messages that the client answers.
-        const QUESTIONS: [u8; 2] = [10, 11];
+        const QUESTIONS: [u8; 3] = [3, 10, 11];
         let mut wire = self.gateway.hello(index, self.peer, Purpose::LogIn(startup)).await?;
         let mut host = Host { index, id: 0 };
         loop {

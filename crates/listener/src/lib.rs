@@ -47,6 +47,21 @@ pub struct ListenerConfig {
     pub admin_password: Option<String>,
     /// How many clients may be logged in at once.
     pub max_connections: usize,
+    pub oidc: Option<OidcConfig>,
+}
+
+/// The identity provider of single sign-on.
+#[derive(Clone, derive_more::Debug)]
+pub struct OidcConfig {
+    pub issuer: String,
+    pub client_id: String,
+    #[debug(skip)]
+    pub client_secret: Option<String>,
+    pub scope: String,
+    /// Whom a token may be for, besides the client.
+    pub audiences: Vec<String>,
+    pub user_claim: String,
+    pub groups_claim: String,
 }
 
 /// The other end of a connection.

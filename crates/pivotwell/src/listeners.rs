@@ -7,6 +7,8 @@ use clap::Args;
 use pivotwell_formats::storage::own_files;
 use pivotwell_listener::ListenerConfig;
 
+use crate::sso::OidcFlags;
+
 const MAX_CONNECTIONS: usize = 10_000;
 
 #[derive(Args, Default)]
@@ -34,12 +36,14 @@ pub struct ListenerFlags {
     #[arg(long, env = "PIVOTWELL_MAX_CONNECTIONS", value_name = "COUNT")]
     #[arg(default_value_t = MAX_CONNECTIONS)]
     max_connections: usize,
+    #[command(flatten)]
+    oidc: OidcFlags,
 }
 
 impl Default for ListenerFlags {
     fn default() -> Self {
-        let (tls, admin_password_file) = Default::default();
-        Self { tls, admin_password_file, max_connections: MAX_CONNECTIONS }
+        let (tls, admin_password_file, oidc) = Default::default();
+        Self { tls, admin_password_file, oidc, max_connections: MAX_CONNECTIONS }
     }
 }
 
@@ -54,7 +58,10 @@ impl TlsFlags {
     }
 }
 
-fn file_flag(flag: &'static str, file: &Option<PathBuf>) -> Result<Option<(&'static str, String)>> {
+pub fn file_flag(
+    flag: &'static str,
+    file: &Option<PathBuf>,
+) -> Result<Option<(&'static str, String)>> {
     let file = file.as_ref().map(std::path::absolute).transpose()?;
     Ok(file.map(|file| (flag, file.display().to_string())))
 }
@@ -65,6 +72,7 @@ impl ListenerFlags {
         let mut flags = vec![("--max-connections", self.max_connections.to_string())];
         flags.extend(self.tls.spelled_out()?);
         flags.extend(file_flag("--admin-password-file", &self.admin_password_file)?);
+        flags.extend(self.oidc.spelled_out()?);
         Ok(flags)
     }
 
@@ -74,7 +82,8 @@ impl ListenerFlags {
             tls.iter().cloned().flat_map(<[_; 2]>::from).chain(self.admin_password_file.clone()),
         );
         let admin_password = self.admin_password_file.as_deref().map(read_password).transpose()?;
-        Ok(ListenerConfig { tls, admin_password, max_connections: self.max_connections })
+        let oidc = self.oidc.config()?;
+        Ok(ListenerConfig { tls, admin_password, oidc, max_connections: self.max_connections })
     }
 }
 

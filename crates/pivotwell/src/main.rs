@@ -17,6 +17,7 @@ mod operations;
 mod processor;
 mod shell;
 mod signals;
+mod sso;
 mod text;
 
 use std::process::ExitCode;
@@ -47,6 +48,8 @@ enum Command {
     Certificates(certificates::Flags),
     /// Run SQL on a cluster. Exits with 0 only if every answer arrived whole.
     Sql(shell::Flags),
+    /// Sign on in a browser, and print a token, which is the password of the user `sso`.
+    Token(sso::ClientFlags),
     /// Write the freight data set, whose skew and correlations mislead planners.
     Generate(generate::Flags),
     /// Coordinators that share a SQLite file start this by themselves.
@@ -96,6 +99,7 @@ fn run() -> anyhow::Result<()> {
         Command::Backup(flags) => backup::back_up(flags),
         Command::Restore(flags) => backup::restore(flags),
         Command::Sql(flags) => block_on(Some(1), shell::run(flags)),
+        Command::Token(flags) => block_on(Some(1), sso::print_token(flags)),
     }
 }
 

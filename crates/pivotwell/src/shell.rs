@@ -22,6 +22,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use console::Term;
+use pivotwell_coordinator::logins::SSO_USER;
 use pivotwell_protocol::{Error, SqlState};
 
 use client::Client;
@@ -50,6 +51,11 @@ pub struct Flags {
     /// A file with their password. Without it, PIVOTWELL_PASSWORD is read, or the terminal asked.
     #[arg(long, env = "PIVOTWELL_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// Sign on in a browser, in place of a user and a password.
+    #[arg(long, env = "PIVOTWELL_SSO")]
+    sso: bool,
+    #[command(flatten)]
+    provider: crate::sso::ClientFlags,
     /// The authority of the coordinators' certificate, if the system does not know it. Beyond
     /// loopback the shell always speaks TLS, and with this flag on loopback too.
     #[arg(long, env = "PIVOTWELL_TLS_CA", value_name = "FILE")]
@@ -108,6 +114,9 @@ async fn connect(flags: Flags) -> Result<Client> {
     let password = flags.password_file.as_deref().map(read_password).transpose()?;
     let password = password.or_else(|| std::env::var("PIVOTWELL_PASSWORD").ok());
     let mut login = Login { user: flags.user, password, authority: flags.tls_ca };
+    if flags.sso {
+        (login.user, login.password) = (SSO_USER.into(), Some(flags.provider.sign_on().await?));
+    }
     let terminal = Term::stderr();
     loop {
         let error = match Client::connect(servers.clone(), login.clone()).await {

@@ -11,6 +11,7 @@ mod monitoring;
 mod problem;
 mod queries;
 mod script;
+mod sso;
 mod visitor;
 
 use std::sync::Arc;
@@ -152,6 +153,9 @@ fn router(site: Site, console: ConsoleConfig) -> Router {
         .route("/metrics", get(monitoring::metrics))
         .route("/api/overview", get(monitoring::overview))
         .route("/api/login", post(visitor::log_in).layer(DefaultBodyLimit::max(MAX_LOGIN_BYTES)))
+        .route("/api/sso", get(sso::is_offered))
+        .route(sso::START, get(sso::start))
+        .route(sso::CALLBACK, get(sso::finish))
         .route("/api/logout", post(visitor::log_out))
         .route("/api/queries", get(queries::list))
         .route("/api/queries/{id}", get(queries::detail))

@@ -98,7 +98,7 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
     let sandboxes = Sandboxes::start(config.statement_memory)?;
     let catalog = Catalog::open(&config.catalog)?;
     own_files::reserve(catalog.files());
-    let logins = Logins::new(catalog.clone());
+    let logins = Logins::new(catalog.clone()).with_provider(config.listeners.oidc.clone())?;
     logins.prepare(&config.listeners, &[config.sql, config.flight, config.http]).await?;
     catalog.manifest_store().set_default_retention(config.table_retention);
     let id = catalog.join(config.member())?;

@@ -681,7 +681,9 @@ impl Directory {
     }
 
     pub(crate) fn change_users(&mut self, who: &Principal, change: &UserChange) -> Result<()> {
-        if !change.only_sets_password_of(&who.name) {
+        // A password would let them in after their identity provider has shut them out.
+        let signs_on = self.users.named(&who.name).is_some_and(crate::User::signs_on);
+        if signs_on || !change.only_sets_password_of(&who.name) {
             who.require_admin("change users")?;
         }
         let before = self.users.clone();

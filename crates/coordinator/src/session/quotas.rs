@@ -166,7 +166,7 @@ impl Quotas {
             };
             match find(name) {
                 Some((_, _, set)) => drop(set(&mut profile.limits, value)),
-                None if name == WEIGHT => {}
+                None if [WEIGHT, crate::logins::SSO_GROUP].contains(&name) => {}
                 None => profile.variables.push((name.into(), value.into())),
             }
         }

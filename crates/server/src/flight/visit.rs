@@ -58,8 +58,16 @@ pub struct Visit {
 #[derive(Debug, PartialEq)]
 enum Credentials {
     None,
-    Password { user: String, password: String },
-    Pass { token: String, carried: Carried },
+    Password {
+        user: String,
+        password: String,
+    },
+    Pass {
+        token: String,
+        carried: Carried,
+    },
+    /// The identity provider's.
+    Token(String),
 }
 
 impl Visit {
@@ -151,15 +159,17 @@ impl Visit {
     }
 
     async fn admit(&self, headers: &HeaderMap) -> Result<(Arc<FlightSession>, String)> {
-        let (logins, credentials) = (&self.server.engine.logins, Credentials::read(headers)?);
+        let (engine, credentials) = (&self.server.engine, Credentials::read(headers)?);
+        let logins = &engine.logins;
         // A session that was terminated is over, and the next call begins another.
         let present =
             self.flight_session.lock().clone().filter(|it| !it.activity.terminated.is_cancelled());
         let is_new = present.is_none();
         let Login { identity, token } = match (&credentials, present) {
             (Credentials::Password { user, password }, _) => {
-                logins.check(self.peer, user, password).await?
+                engine.log_in(self.peer, user, password).await?
             }
+            (Credentials::Token(token), _) => engine.sign_on(self.peer, token, None).await?,
             // As in PostgreSQL, a session outlives a change of password and the first user's making.
             (Credentials::None, Some(flight_session))
                 if flight_session.identity.account.is_none() =>
@@ -177,7 +187,7 @@ impl Visit {
             (Credentials::None, _) if logins.is_open().await? => {
                 let name =
                     headers.get(USER_HEADER).and_then(|it| str::from_utf8(it.as_bytes()).ok());
-                logins.check(self.peer, name.unwrap_or(ANONYMOUS), "").await?
+                engine.log_in(self.peer, name.unwrap_or(ANONYMOUS), "").await?
             }
             (Credentials::None, _) => {
                 let message = "a user name and a password are required";
@@ -243,6 +253,14 @@ impl Credentials {
             let pair = STANDARD_NO_PAD.decode(value.trim_end_matches('=')).ok()?;
             let (user, password) = std::str::from_utf8(&pair).ok()?.split_once(':')?;
             return Some(Self::Password { user: user.into(), password: password.into() });
+        }
+        // Every JSON Web Token begins so, and has three parts.
+        let is_token = value.starts_with("ey") && value.split('.').count() == 3;
+        if is_token
+            && scheme.eq_ignore_ascii_case("bearer")
+            && !value.contains(BETWEEN_TOKEN_AND_SESSION)
+        {
+            return Some(Self::Token(value.into()));
         }
         let (token, carried) = value.split_once(BETWEEN_TOKEN_AND_SESSION)?;
         let carried = Carried::decode(carried)?;

@@ -4,9 +4,9 @@
 use std::sync::atomic::Ordering;
 
 use axum::extract::{FromRequestParts, State};
-use axum::http::HeaderMap;
 use axum::http::header::{COOKIE, SET_COOKIE};
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use pivotwell_protocol::{Error, Identity};
@@ -52,7 +52,7 @@ impl FromRequestParts<Site> for UnprovenVisitor {
             connection.ok_or_else(|| Error::internal("a request has no connection"))?;
         let logins = &site.engine.logins;
         let identity = match logins.is_open().await? {
-            true => logins.check(connection.peer, NOBODY, "").await?.identity,
+            true => site.engine.log_in(connection.peer, NOBODY, "").await?.identity,
             false => {
                 logins.redeem(connection.peer, token(&request.headers).unwrap_or_default()).await?
             }
@@ -66,9 +66,13 @@ impl FromRequestParts<Site> for UnprovenVisitor {
 }
 
 fn token(headers: &HeaderMap) -> Option<&str> {
+    cookie_in(headers, COOKIE_NAME)
+}
+
+pub fn cookie_in<'a>(headers: &'a HeaderMap, wanted: &str) -> Option<&'a str> {
     let lines = headers.get_all(COOKIE).iter().filter_map(|line| line.to_str().ok());
     let mut cookies = lines.flat_map(|line| line.split(';')).filter_map(|it| it.split_once('='));
-    cookies.find(|(name, _)| name.trim() == COOKIE_NAME).map(|(_, token)| token)
+    cookies.find(|(name, _)| name.trim() == wanted).map(|(_, value)| value)
 }
 
 pub async fn log_in(
@@ -76,9 +80,12 @@ pub async fn log_in(
     Extension(Connection { peer, .. }): Extension<Connection>,
     Json(Credentials { user, password }): Json<Credentials>,
 ) -> Reply<impl IntoResponse> {
-    let logins = &site.engine.logins;
-    let token = logins.check(peer, &user, &password).await?.token;
-    Ok(cookie(&token, if peer.encrypted { "; Secure" } else { "" }))
+    let token = site.engine.log_in(peer, &user, &password).await?.token;
+    Ok(cookie(&token, secure_if(peer.encrypted)))
+}
+
+pub fn secure_if(is_encrypted: bool) -> &'static str {
+    if is_encrypted { "; Secure" } else { "" }
 }
 
 pub async fn log_out(
@@ -93,6 +100,6 @@ pub async fn log_out(
     Ok(cookie("", "; Max-Age=0"))
 }
 
-fn cookie(token: &str, besides: &str) -> impl IntoResponse + use<> {
+pub fn cookie(token: &str, besides: &str) -> [(HeaderName, String); 1] {
     [(SET_COOKIE, format!("{COOKIE_NAME}={token}; Path=/api; HttpOnly; SameSite=Strict{besides}"))]
 }

@@ -1,4 +1,4 @@
-//! A client proves its password by SCRAM, which never sends it.
+//! A client proves its password by SCRAM, which never sends it. A token is sent as it is.
 
 use bytes::Buf;
 use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD as SCRAM, SCRAM_SHA_256_PLUS_METHOD as BOUND};
@@ -24,6 +24,11 @@ pub async fn log_in(
     let claim = match engine.logins.challenge(peer, user).await? {
         Challenge::Waived(identity) => return Ok(Login::without_account(identity)),
         Challenge::Password(claim) => *claim,
+        Challenge::Token => {
+            let sent = ask(Authentication::CleartextPassword, reader, outbox).await?;
+            let token = String::from_utf8_lossy(sent.strip_suffix(&[0]).unwrap_or_default());
+            return engine.sign_on(peer, token.trim(), None).await;
+        }
     };
     let offered = certificate.map(|_| BOUND).into_iter().chain([SCRAM]);
     let offer = Authentication::SASL(offered.map(String::from).collect());

@@ -8,7 +8,7 @@ use pivotwell_catalog::{UserChange, UserOptions};
 use pivotwell_protocol::Result;
 
 use super::{Context, Notice, Words};
-use crate::logins::Verifier;
+use crate::logins::{SSO_GROUP, Verifier};
 use crate::session::variables::Variables;
 use crate::session::{quotas, search_path, weights};
 
@@ -84,7 +84,9 @@ fn setting(words: &mut Words, user: Option<String>) -> Result<UserChange> {
         true => None,
         false => Some(search_path::value_of_list(&name, &words.list(item)?)),
     };
-    check_setting(&name, value.as_deref())?;
+    if name != SSO_GROUP || user.is_none() {
+        check_setting(&name, value.as_deref())?;
+    }
     Ok(UserChange::Set { user, name: Some(name), value })
 }
 
