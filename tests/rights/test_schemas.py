@@ -295,3 +295,21 @@ def test_the_audit_log_has_logins_and_what_was_committed(cluster, boss, ann, ben
         ("DROP TABLE", f"{ann}.u", None),
         ("ALTER ROLE", ann.name, "PASSWORD"),
     ]
+
+
+def test_dropping_a_column_cascades_to_the_views_that_need_it(ann, ben):
+    ann(f"""CREATE TABLE t AS SELECT 1 AS a, 2 AS b, 3 AS c;
+        CREATE VIEW of_a AS SELECT a FROM t; CREATE VIEW by_b AS SELECT a FROM t WHERE b > 0;
+        CREATE VIEW above AS SELECT a FROM by_b; CREATE MATERIALIZED VIEW kept AS SELECT b FROM t;
+        CREATE TEMP VIEW mine AS SELECT b FROM t;
+        GRANT USAGE ON SCHEMA {ann} TO {ben}; GRANT SELECT ON t TO {ben}""")
+    ben(f"CREATE VIEW theirs AS SELECT a, b FROM {ann}.t")
+    assert ben.refusal(f"ALTER TABLE {ann}.t DROP COLUMN b CASCADE") == "42501"
+    assert ann.refusal("ALTER TABLE t DROP COLUMN b RESTRICT") == "2BP01"
+    ann("ALTER TABLE t DROP COLUMN c RESTRICT")
+    ann("BEGIN; ALTER TABLE t DROP COLUMN b CASCADE; ROLLBACK")
+    assert ben("SELECT * FROM theirs") == [(1, 2)]
+    ann("ALTER TABLE t DROP COLUMN b CASCADE")
+    assert ann("SELECT * FROM of_a, kept") == [(1, 2)]
+    for user, view in [(ann, "by_b"), (ann, "above"), (ann, "mine"), (ben, "theirs")]:
+        assert user.refusal(f"SELECT * FROM {view}") == "42P01", view

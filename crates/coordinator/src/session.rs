@@ -550,6 +550,9 @@ impl Session {
             | Command::Restore(_) => {
                 return self.write(statement, parameters).await.map(Outcome::Done);
             }
+            Command::DropColumns { table, cascades } => {
+                return self.drop_columns(statement, table, cascades).await.map(Outcome::Done);
+            }
             Command::Load(load) => return self.load(statement, *load).await.map(Outcome::Done),
             Command::Policy(it) => return policy::run(&context, *it).await.map(Outcome::Done),
             Command::Attach(it) => return attach::run(&context, *it).await.map(Outcome::Done),

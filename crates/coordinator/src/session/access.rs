@@ -60,6 +60,7 @@ impl Command {
             | Ddl(_)
             | Policy(_)
             | AlterColumns
+            | DropColumns { .. }
             | Restore(_)
             | SetStatistics
             | Analyze

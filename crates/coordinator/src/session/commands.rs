@@ -6,6 +6,7 @@ pub mod backup;
 pub mod cancel;
 pub mod create_view;
 pub mod definitions;
+pub mod drop_columns;
 pub mod export;
 pub mod iceberg;
 pub mod load;

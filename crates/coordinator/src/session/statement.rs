@@ -80,6 +80,11 @@ pub(super) enum Command {
     SetStatistics,
     /// `ALTER TABLE` for columns and keys, which may write the table again.
     AlterColumns,
+    /// The same, with a `DROP COLUMN` that says what becomes of views.
+    DropColumns {
+        table: pivotwell_catalog::WrittenName,
+        cascades: bool,
+    },
     Restore(Restore),
     Backup {
         location: String,
@@ -333,7 +338,7 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
         }
         AlterTable(alter) => Some(match alter.operations[..] {
             [ast::AlterTableOperation::SetOptionsParens { .. }, ..] => Command::SetStatistics,
-            _ => Command::AlterColumns,
+            _ => super::commands::drop_columns::command(alter),
         }),
         CreateTable(_) => Some(Command::Write { returns: false }),
         Insert(ast::Insert { returning, .. })

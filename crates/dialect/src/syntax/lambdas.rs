@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, Expr, Function, FunctionArguments, Query, Value, VisitorMut,
+    AccessExpr, CastKind, DataType, Expr, Function, FunctionArguments, Query, Value, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
@@ -59,6 +59,13 @@ pub fn takes_lambda(name: &str) -> bool {
 pub fn expand(name: &str, function: &mut Function) -> Result<Option<Expr>> {
     let mut args = arguments(function);
     if let ("try", [value]) = (name, &mut args[..]) {
+        // The cast of a literal would fail as the statement is analysed.
+        if let Expr::Cast { expr, .. } = &mut **value
+            && matches!(&**expr, Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)))
+        {
+            let (kind, literal, data_type) = (CastKind::Cast, take(expr).into(), DataType::Text);
+            **expr = Expr::Cast { kind, expr: literal, data_type, array: false, format: None };
+        }
         let (value, unread) = (take(value), Expr::value(Value::Boolean(true)));
         let own = number(free_number(std::slice::from_ref(&value)));
         return Ok(Some(call(Application::Attempted.written().name(), vec![value, own, unread])));

@@ -26,7 +26,6 @@ use super::creation::query;
 
 pub struct Alteration {
     pub name: QualifiedName,
-    has_views: bool,
     /// As it was.
     layout: Layout,
     /// Its files cannot stay as they are, or their rows must be checked.
@@ -86,7 +85,6 @@ impl Alteration {
         // A scan is told such names one a line.
         let rewrites =
             layout.fields.names_without_ids().flatten().any(|it| it.contains(['\n', '\r']));
-        let has_views = !directory.dependents(&[entry.id]).is_empty();
         let cluster_by = layout
             .clustering
             .columns
@@ -95,7 +93,6 @@ impl Alteration {
             .collect();
         Self {
             name,
-            has_views,
             layout: layout.clone(),
             rewrites,
             origin,
@@ -204,13 +201,7 @@ impl Alteration {
     pub fn apply(&mut self, operation: &AlterTableOperation) -> Result<()> {
         use AlterTableOperation::*;
         match operation {
-            DropColumn { has_column_keyword: _, column_names, if_exists, drop_behavior } => {
-                if let Some(behavior) = drop_behavior
-                    && self.has_views
-                {
-                    return Err(Error::unsupported(format!("DROP COLUMN … {behavior} on a table with views"))
-                        .with_hint("Without that word the views stay, and only those that need the column fail."));
-                }
+            DropColumn { has_column_keyword: _, column_names, if_exists, drop_behavior: _ } => {
                 for name in column_names {
                     if !if_exists || self.has_column(name) {
                         self.drop_column(name)?;
