@@ -35,7 +35,6 @@ SETUP = """
     ALTER TABLE locked ENABLE ROW LEVEL SECURITY
 """
 MERGE = "MERGE INTO orders o USING (VALUES {}) v(id, depot) ON o.id = v.id "
-UPSERT = "INSERT INTO orders VALUES {} ON CONFLICT (id) DO UPDATE SET kg = excluded.kg RETURNING id"
 STATEMENTS = [
     "SELECT * FROM orders",
     "SELECT count(*), max(id), min(kg) FROM orders",
@@ -62,9 +61,6 @@ STATEMENTS = [
     "UPDATE orders SET depot = 'Gent' WHERE id < 9",
     "UPDATE orders AS o SET depot = 'Oslo' FROM lines l WHERE l.order_id = o.id AND l.id = 3",
     "UPDATE orders SET kg = (SELECT count(*) FROM orders) WHERE id IN (SELECT id FROM orders)",
-    UPSERT.format("(4, 'Hull', 7), (40, 'Hull', 8)"),
-    UPSERT.format("(41, 'Gent', 8)"),
-    UPSERT.format("(12, 'Hull', 8)"),
     MERGE.format("(8, 'Hull'), (50, 'Oslo')") + "WHEN MATCHED THEN UPDATE SET kg = 3 "
     "WHEN NOT MATCHED THEN INSERT VALUES (v.id, v.depot, 2)",
     MERGE.format("(12, ''), (9, '')") + "WHEN MATCHED THEN UPDATE SET kg = 3",
@@ -247,3 +243,24 @@ def test_a_bad_policy_is_refused(boss, ann, ben, table):
     assert ben(f"SELECT id FROM {table}") == []
     boss(f"GRANT of_{ben} TO {ben}; ALTER POLICY own ON {table} RENAME TO renamed")
     assert ben(f"SELECT id FROM {table}") == [(1,)]
+
+
+def test_no_statement_stores_the_key_of_a_hidden_row_again(boss, ann, ben, table):
+    ann("ALTER TABLE t ADD PRIMARY KEY (id)")
+    insert = f"INSERT INTO {table} VALUES (2, '{ben}', 0)"
+    assert ben.refusal(f"{insert} ON CONFLICT (id) DO UPDATE SET pay = 1") == "0A000"
+    ben(f"{insert} ON CONFLICT DO NOTHING")
+    ben(f"{insert} ON CONFLICT (id) DO NOTHING")
+    merge = f"""MERGE INTO {table} USING (VALUES (2)) v(n) ON id = n
+        WHEN NOT MATCHED THEN INSERT VALUES (n, '{ben}', 0)"""
+    for sql in (insert, merge, f"UPDATE {table} SET id = 2"):
+        assert ben.refusal(sql) == "23505", sql
+    assert boss(f"SELECT id, pay FROM {table} ORDER BY 1") == [(1, 10), (2, 20)]
+
+
+def test_a_table_from_a_backup_shows_no_row_that_its_policies_hid(boss, ann, ben, table, cluster):
+    vault = cluster.folder.parent / f"vault_{ann}"
+    boss(f"BACKUP CLUSTER TO '{vault}'")
+    boss(f"RESTORE TABLE {table} FROM '{vault}' AS {ann}.restored")
+    boss(f"GRANT SELECT ON {ann}.restored TO {ben}")
+    assert (ben(f"FROM {ann}.restored"), len(boss(f"FROM {ann}.restored"))) == ([], 2)

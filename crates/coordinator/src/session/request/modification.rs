@@ -76,6 +76,15 @@ impl Request {
         if let Some((pinned, (insertion, _))) =
             self.pin_proposed(modification).await?.zip(modification.proposed.as_ref())
         {
+            // Its search for conflicts would miss the hidden rows, and store their keys again.
+            if modification.row_checks().contains(&RowCheck::Updated)
+                && self.is_under_policies(target)?
+            {
+                let refusal = pivotwell_protocol::Error::unsupported(
+                    "ON CONFLICT DO UPDATE under row policies",
+                );
+                return Err(refusal.with_hint("Use MERGE."));
+            }
             let (_, rows) = self.bind(pinned).await?;
             let defaults = self.defaults(insertion, rows.schema().fields().len()).await?;
             // As in PostgreSQL, a row must pass even if it then meets a conflict.
