@@ -117,7 +117,8 @@ impl IcebergTarget {
     pub fn layout(&self) -> Layout {
         let fields = self.schema.as_struct().fields().iter();
         let rules = fields.map(|it| ColumnRule { required: it.required, ..Default::default() });
-        Layout { rules: rules.collect(), ..Layout::default() }
+        let fields = pivotwell_catalog::Fields::numbered(rules.len());
+        Layout { rules: rules.collect(), fields, ..Layout::default() }
     }
 
     pub(super) fn partition_type(&self) -> Result<StructType> {
