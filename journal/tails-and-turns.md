@@ -76,6 +76,8 @@ The aim of 1% would cost 3 to 11% of the time, and the races use idle cores. So 
 
 `20_star` had 150 slices for 240 machines, each of which needed 0.28 s just to receive its rows. A shuffle's width now counts those bytes. The simulator, where they are cheaper, shows no gain from that.
 
+At first they counted as any other work (61d3a4c5), which broke three bounds. A shuffle of 2 GB on 1,000 workers had 161 slices for 82, and made 21,598 calls. One on 7,680 slots had 23,040 for 18,159, and took the planner 505,749 steps in one call. `08_null_as_a_key` on 64 slots had 463 for 192. Now they only spread a shuffle to idle slots, and only while a slice would receive for 0.1 s. That bound was chosen between `20_star` and the first of these, and has not been timed on machines.
+
 ## Results
 
 **On 240 real machines**, one run of `45270375`. It lacks the gather's and the quiet holder's changes, and has faster operators too, so its times are not of these changes alone.

@@ -16,8 +16,6 @@ QUERIES = {
     if name[:2] in ("01", "09", "05", "08")
 }
 MOST_ATTEMPTS_A_SLOT = 40
-#: Up to this factor, one run's excess is an expected failure. See docs/known-issues.md.
-KNOWN_EXCESS = 1.1
 
 
 def rehearsed_on(shape: Shape) -> dict[str, Rehearsed]:
@@ -29,12 +27,8 @@ def rehearsed_on(shape: Shape) -> dict[str, Rehearsed]:
 def test_on_many_slots_queries_keep_their_plans_and_write_no_more_for_each_slot():
     small, large = rehearsed_on(SMALL), rehearsed_on(LARGE)
     assert [wall for name in QUERIES for wall in large[name].walls_in_counts(small[name])] == []
-    known = small["08_null_as_a_key"]
     for run in (*small.values(), *large.values()):
         is_shuffle = run.name[:2] in ("05", "08")
         assert list(run.joins) == ["shuffle" if is_shuffle else "in_place"], str(run)
         assert (run.bytes_written > 10 << 20) == is_shuffle, str(run)
-        most = MOST_ATTEMPTS_A_SLOT * run.shape.all_slots
-        assert 0 < run.attempts <= most * (KNOWN_EXCESS if run is known else 1), str(run)
-    if known.attempts > MOST_ATTEMPTS_A_SLOT * SMALL.all_slots:
-        pytest.xfail("a fetched shuffle on 64 slots is cut into seven slices for each")
+        assert 0 < run.attempts <= MOST_ATTEMPTS_A_SLOT * run.shape.all_slots, str(run)

@@ -17,6 +17,9 @@ use crate::estimates::{in_buckets, selected_buckets};
 
 /// Calls on so few holders cost a slice nothing worth counting.
 const FEW_HOLDERS: usize = 16;
+/// A shuffle spreads to idle slots while a slice would take this long to receive its rows. Each further
+/// reader adds calls, and a further wave adds no link.
+const LONG_RECEIVING: f64 = 100e6;
 /// The first slices are this much larger than the mean, and the last this much smaller.
 const TAPER: f64 = 0.6;
 /// Slices end at multiples of a step. With so many steps for each slot, the slots' shares differ by 8%.
@@ -59,8 +62,12 @@ impl Slicer<'_> {
         };
         let to_fit = to_hold(LARGEST_BUCKET_SLICE.0.max(memory / 12));
         let received = self.costs.sent(self.estimates.parts_size(&all).bytes.0 as f64, 1.0);
+        let building = built.rows.0 as f64 * 15.0 + built.bytes.0 as f64;
+        let receivers = ((received / LONG_RECEIVING) as usize).min(self.costs.slots());
         let wished = self
-            .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64 + received, SHUFFLE_WAVES)
+            .count(building + received, SHUFFLE_WAVES)
+            .min(receivers)
+            .max(self.count(building, SHUFFLE_WAVES))
             .min((SHUFFLE_WAVES * self.costs.slots()).max(BUCKETS.into()))
             .max(to_hold(LARGEST_BUCKET_SLICE.0));
         let (count, calls_many) = self.afford(parts, wished, to_fit);
