@@ -264,3 +264,21 @@ def test_a_table_from_a_backup_shows_no_row_that_its_policies_hid(boss, ann, ben
     boss(f"RESTORE TABLE {table} FROM '{vault}' AS {ann}.restored")
     boss(f"GRANT SELECT ON {ann}.restored TO {ben}")
     assert (ben(f"FROM {ann}.restored"), len(boss(f"FROM {ann}.restored"))) == ([], 2)
+
+
+def test_a_materialized_view_is_refreshed_as_its_owner(boss, ann, ben, table):
+    ann(f"INSERT INTO t VALUES (3, '{boss}', 30)")
+    ben(f"CREATE MATERIALIZED VIEW mine AS SELECT id FROM {table}")
+    ann(f"INSERT INTO t VALUES (4, '{ben}', 40)")
+    boss(f"REFRESH MATERIALIZED VIEW {ben}.mine")
+    assert ben("SELECT id FROM mine ORDER BY id") == [(1,), (4,)]
+    assert boss("SELECT current_user") == [(str(boss),)]
+
+
+def test_a_date_that_a_policy_would_read_otherwise_than_its_author_is_refused(ann, ben, table):
+    ann("SET DateStyle = 'ISO, DMY'")
+    policy = "ALTER POLICY own ON t USING (DATE '2020-01-01' + pay < '{}')"
+    for date in ("02/01/2020", "2.1.20", " 02-01-2020 10:00"):
+        assert ann.refusal(policy.format(date)) == "0A000"
+    ann(policy.format("2020-01-12"))
+    assert ben(f"SELECT id FROM {table}") == [(1,)]

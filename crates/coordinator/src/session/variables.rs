@@ -517,6 +517,13 @@ impl Variables {
         }
     }
 
+    /// These variables after a `SET ROLE`. Whoever acts by them is checked as usual.
+    pub fn with_role(&self, role: &str) -> Self {
+        let mut variables = self.clone();
+        variables.remembered.insert(ROLE.into(), role.into());
+        variables
+    }
+
     /// These variables, but for the two that `RESET ALL` leaves as they are `now`.
     pub fn keeping_state_of(mut self, now: &Self) -> Self {
         let kept =

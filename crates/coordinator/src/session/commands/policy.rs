@@ -51,6 +51,11 @@ async fn planned(
     condition: Option<WrittenCondition>,
 ) -> Result<Option<PlannedCondition>> {
     let Some(WrittenCondition { sql, words }) = condition else { return Ok(None) };
+    if context.variables.time_zone().day_first && has_a_short_first_field(&sql) {
+        let message = "a policy cannot have a date that begins with its day";
+        let hint = "Write the year first, as in '2020-01-31'.";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(hint));
+    }
     let (name, alias) = (table.to_sql(), table.name.clone());
     let query = format!("SELECT 1 FROM {name} AS {} WHERE ({sql}\n)", quote_identifier(&alias));
     let query = context.parse(&query).await.map_err(Error::unlocated)?.pop();
@@ -68,4 +73,14 @@ async fn planned(
         reads,
         full_names,
     }))
+}
+
+/// Whether a text in it begins as `'02/01/2020'` does. Every policy reads such a date month first.
+fn has_a_short_first_field(sql: &str) -> bool {
+    let is_separator = |it: char| "/-. ".contains(it);
+    let is_short = |it: &str| matches!(it.len(), 1 | 2) && it.bytes().all(|it| it.is_ascii_digit());
+    sql.split(['\'', '$', '"', '{', ',']).any(|text| {
+        matches!(text.trim_start().splitn(3, is_separator).collect::<Vec<_>>()[..], [day, month, year]
+            if is_short(day) && is_short(month) && year.starts_with(|it: char| it.is_ascii_digit()))
+    })
 }

@@ -53,7 +53,15 @@ impl Request {
         let definition = old.definition.clone();
         let insertion = Insertion::into_new(definition.clone(), layout.clone());
         let renamed = |text: String| text.replace(&view.name, &entry.name);
-        let rows = self.assigned(&insertion, query).await.map_err(|error| Error {
+        // A policy or a view may choose rows by `current_user`, and the owner gets to read them.
+        let own = self.viewer.variables.clone();
+        let owner = directory.role_name(entry.owner);
+        if owner != who.name {
+            self.viewer.variables = own.with_role(owner);
+        }
+        let rows = self.assigned(&insertion, query).await;
+        self.viewer.variables = own;
+        let rows = rows.map_err(|error| Error {
             message: renamed(error.message),
             detail: error.detail.map(renamed),
             hint: error.hint.map(|it| it.replace("OR REPLACE VIEW", "MATERIALIZED VIEW")),
