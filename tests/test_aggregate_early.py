@@ -141,7 +141,13 @@ def test_an_aggregate_that_must_see_every_pair_stays(servers, sql):
 )
 def test_repeated_keys_move_the_aggregate_before_any_pair_is_made(servers, sampling, reason):
     client, _ = servers
-    run = client.run(CHASM, timeout_seconds=30, sampling=sampling)
+    sql = CHASM
+    if sampling == "off":
+        # Without a sample, only statistics can tell that the probe side has the same few keys.
+        client.execute("CREATE TABLE analyzed AS SELECT * FROM many")
+        client.execute("ANALYZE analyzed")
+        sql = CHASM.replace("many", "analyzed")
+    run = client.run(sql, timeout_seconds=30, sampling=sampling)
     assert sorted(run.rows) == sorted(client.run(BY_HAND).rows)
     assert reason in run.pivots("aggregate_early")[0].reason
 
