@@ -157,3 +157,45 @@ def test_new_tables_get_default_privileges_also_after_a_restart(lake, name, make
             assert bo.execute("SELECT * FROM system.catalogs").fetchall() == []
             for sql in [f"SELECT * FROM {name}.old", f"DETACH {name}", f"REFRESH CATALOG {name}"]:
                 assert_fails(bo, sql, "42501")
+
+
+def test_a_table_that_is_renamed_in_its_catalog_keeps_its_rows_hidden(lake, name, make, tmp_path):
+    make("t")
+    outside, other = lake.catalog.tables, f"{name}_other"
+    outside.create_namespace(other)
+    with lake.new_cluster(tmp_path, workers=1) as cluster:
+        with cluster.connect() as anybody:
+            anybody.execute("CREATE USER ada SUPERUSER PASSWORD 'a'; CREATE USER bo PASSWORD 'b'")
+        with (
+            cluster.connect(user="ada", password="a") as ada,
+            cluster.connect(user="bo", password="b") as bo,
+        ):
+
+            def counts(table: str) -> list[int]:
+                sql = f"SELECT count(*) FROM {table}"
+                return [it.execute(sql).fetchone()[0] for it in (bo, ada)]
+
+            ada.execute(attach(lake, name, ", REFRESH_INTERVAL 'never'"))
+            ada.execute(f"""GRANT SELECT ON {name}.t TO bo;
+                CREATE POLICY low ON {name}.t USING (id < 2);
+                ALTER TABLE {name}.t ENABLE ROW LEVEL SECURITY""")
+            ada.execute(attach(lake, other, ", REFRESH_INTERVAL 'never'"))
+            for schema in [name, other]:
+                ada.execute(f"""GRANT USAGE ON SCHEMA {schema} TO bo;
+                    ALTER DEFAULT PRIVILEGES IN SCHEMA {schema} GRANT SELECT ON TABLES TO bo""")
+            assert counts(f"{name}.t") == [1, 3]
+
+            outside.rename_table((name, "t"), (name, "named"))
+            assert counts(f"{name}.named") == [0, 3]
+
+            # One refresh sees it go. Another sees it come, when its first name is in use again.
+            outside.rename_table((name, "named"), (other, "listed"))
+            ada.execute(f"REFRESH CATALOG {name}")
+            make("t")
+            ada.execute(f"REFRESH CATALOG {other}")
+            assert counts(f"{other}.listed") == [0, 3]
+            ada.execute(f"ALTER TABLE {other}.listed DISABLE ROW LEVEL SECURITY")
+            assert counts(f"{other}.listed") == [3, 3]
+
+            ada.execute(f"CREATE TABLE {name}.made_here AS SELECT 1 AS id")
+            assert counts(f"{name}.made_here") == [1, 1]

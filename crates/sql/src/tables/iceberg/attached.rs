@@ -10,7 +10,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_catalog::{
-    Actor, AttachedCatalog, Catalog, Contents, Directory, DirectoryChange, Namespace,
+    Actor, AttachedCatalog, Catalog, Contents, Directory, DirectoryChange, Namespace, PolicyChange,
     QualifiedName, Statistics, Table, TableDefinition, check_name_length,
 };
 use pivotwell_protocol::{Bytes, Error, Identity, Result, Rows, SqlState};
@@ -33,6 +33,8 @@ type Listed = BTreeMap<Parts, Option<BTreeSet<String>>>;
 /// What an attached catalog has that its schemas lack, and the other way round.
 pub struct CatalogListing {
     catalog: AttachedCatalog,
+    /// It is for `ATTACH`.
+    is_first: bool,
     new_schemas: Vec<(String, Parts)>,
     new_tables: Vec<(TableDefinition, Statistics)>,
     new_columns: Vec<(Arc<Table>, SchemaRef)>,
@@ -70,7 +72,8 @@ impl CatalogListing {
             let create = CreateSchema { name: name.clone(), owner: None, if_not_exists: false };
             [create, SetNamespace { schema: name, namespace }]
         }))?;
-        catalog.create_tables(self.new_tables)?;
+        let are_closed = !self.is_first && has_row_security(&self.catalog, &directory);
+        create(catalog, self.new_tables, are_closed)?;
         let gone = self.gone_tables.iter().filter(|it| is_current(it));
         let gone = gone.map(|it| it.definition.name.clone()).collect_vec();
         if !gone.is_empty() {
@@ -177,6 +180,7 @@ impl Tables {
         }
         let catalog = catalog.clone();
         Ok(CatalogListing {
+            is_first: directory.attached_catalog(&catalog.name).is_err(),
             catalog,
             new_schemas,
             new_tables,
@@ -197,6 +201,10 @@ impl Tables {
 
     /// Makes a table of the first of these `names` that its catalog has. No rollback undoes that.
     pub(in crate::tables) async fn discover(&self, names: Vec<QualifiedName>) -> Result<()> {
+        self.find_first(names, true).await
+    }
+
+    async fn find_first(&self, names: Vec<QualifiedName>, may_be_renamed: bool) -> Result<()> {
         let directory = self.off_the_runtime(|it| it.catalog.outside().directory()).await?;
         for name in names.iter().filter(|it| is_fit(&it.name)) {
             let Some((catalog, parts)) = directory.namespace_of(&name.schema) else { continue };
@@ -204,7 +212,10 @@ impl Tables {
             // A catalog may answer 403 for any name that it does not have.
             if let Some(table) = defined.filter(|it| !it.0.schema.fields().is_empty()) {
                 let owner = owner_of(catalog, &directory);
-                return self.off_the_runtime(move |it| register(&it.catalog, table, owner)).await;
+                let is_closed = may_be_renamed && has_row_security(catalog, &directory);
+                return self
+                    .off_the_runtime(move |it| register(&it.catalog, table, owner, is_closed))
+                    .await;
             }
         }
         Ok(())
@@ -212,7 +223,7 @@ impl Tables {
 
     /// Makes a table of one that `maker` has just created in its catalog, and gives it to them.
     pub async fn adopt(&self, name: QualifiedName, maker: Actor) -> Result<()> {
-        self.discover(vec![name.clone()]).await?;
+        self.find_first(vec![name.clone()], false).await?;
         self.off_the_runtime(move |shared| {
             let own = shared.catalog.begin(pivotwell_catalog::Scope::Change);
             let directory = own.directory()?;
@@ -231,13 +242,39 @@ impl Tables {
 }
 
 /// Commits at once. It is no error if another has been first.
-fn register(catalog: &Catalog, table: (TableDefinition, Statistics), owner: Actor) -> Result<()> {
+fn register(
+    catalog: &Catalog,
+    table: (TableDefinition, Statistics),
+    owner: Actor,
+    is_closed: bool,
+) -> Result<()> {
     let own = catalog.begin(pivotwell_catalog::Scope::Change);
     own.act_as(owner);
-    match own.create_tables(vec![table]).and_then(|()| own.commit(&Default::default())) {
+    match create(&own, vec![table], is_closed).and_then(|()| own.commit(&Default::default())) {
         Err(error) if error.state == SqlState::DUPLICATE_TABLE => Ok(()),
         outcome => outcome,
     }
+}
+
+/// Whether a table that appears in `catalog` could be one with row security, under a new name. Tables are known
+/// only by name, and another may have taken the old one, so it proves nothing that all are still there.
+fn has_row_security(catalog: &AttachedCatalog, directory: &Directory) -> bool {
+    directory.relations().filter(|it| it.row_security.is_enabled).any(|it| {
+        let namespace = directory.namespace_of(&directory.schema_of(it).name);
+        namespace.is_some_and(|(its, _)| its.location == catalog.location)
+    })
+}
+
+/// Closed tables have row security and no policies. `catalog` is a transaction's, so they are never seen open.
+fn create(
+    catalog: &Catalog,
+    tables: Vec<(TableDefinition, Statistics)>,
+    are_closed: bool,
+) -> Result<()> {
+    let closed = tables.iter().filter(|_| are_closed).map(|it| it.0.full_name()).collect_vec();
+    catalog.create_tables(tables)?;
+    let close = |name| DirectoryChange::Policies(name, PolicyChange::Enable(true).into());
+    catalog.change_directory(closed.into_iter().map(close)).map(drop)
 }
 
 /// Who makes its tables: whoever attached it, for as long as they are an administrator.
