@@ -1,0 +1,77 @@
+"""Ways past a row policy. `tests/rights/test_policies.py` has what works."""
+
+import pytest
+
+from harness import iceberg, s3
+from harness.cluster import Cluster
+from tests.bugs import known_issue
+from tests.rights.conftest import (  # noqa: F401
+    User,
+    ann,
+    ben,
+    boss,
+    cluster,
+    log_in,
+    new_analyst,
+)
+
+OWN_ROWS = """CREATE POLICY own ON {table} FOR SELECT USING (who = current_user);
+    ALTER TABLE {table} ENABLE ROW LEVEL SECURITY"""
+
+
+@pytest.fixture
+def table(ann, ben) -> str:  # noqa: F811
+    """It is ann's, and ben sees its first row."""
+    ann(f"""CREATE TABLE t AS FROM (VALUES (1, '{ben}'), (2, 'boss')) v(id, who);
+        {OWN_ROWS.format(table="t")};
+        GRANT USAGE ON SCHEMA {ann} TO {ben}; GRANT ALL ON t TO {ben}""")
+    return f"{ann}.t"
+
+
+@known_issue("current_user is whoever refreshes", fails_with=r"assert \[\(2,\)\] ==")
+def test_pol3_a_refresh_shows_the_owner_no_row_of_the_refresher(boss, ben, table):  # noqa: F811
+    ben(f"CREATE MATERIALIZED VIEW kept AS SELECT id FROM {table}")
+    boss(f"REFRESH MATERIALIZED VIEW {ben}.kept")
+    assert ben("FROM kept") == [(1,)]
+
+
+@known_issue("a policy reads its dates month first", fails_with=r"assert \[\(1,\)\] == \[\]")
+def test_pol4_a_policy_reads_a_date_as_its_author_does(ann, ben, table):  # noqa: F811
+    ann("SET DateStyle = 'ISO, DMY'")
+    condition = "DATE '2020-01-15' + id < '02/01/2020'"
+    ann(f"CREATE POLICY early ON t AS RESTRICTIVE USING ({condition})")
+    assert ben(f"SELECT id FROM {table}") == ann(f"SELECT id FROM t WHERE {condition}")
+
+
+@known_issue("it is taken for a new table", fails_with=r"assert \(2,\) not in")
+def test_pol5_an_iceberg_table_that_is_renamed_elsewhere_shows_no_hidden_row(tmp_path):
+    with s3.Store() as store, iceberg.Catalog(tmp_path, store, "s3://lake/open/ice") as catalog:
+        catalog.tables.create_namespace("freight")
+        secrets = s3.environment(store.url) | {"PIVOTWELL_ICEBERG_TOKEN": iceberg.TOKEN}
+        allow = ["s3://lake/open", catalog.url]
+        with Cluster(tmp_path / "cluster", allow, workers=1, environment=secrets) as own:
+            with own.connect() as first:
+                first.execute("CREATE USER boss SUPERUSER PASSWORD 'boss'")
+            admin = User(own, "boss")
+            admin("CREATE USER ben PASSWORD 'ben'")
+            admin(f"ATTACH '{catalog.url}' AS lake (TYPE iceberg, NAMESPACES 'freight')")
+            admin("""GRANT USAGE ON SCHEMA freight TO ben;
+                ALTER DEFAULT PRIVILEGES IN SCHEMA freight GRANT SELECT ON TABLES TO ben""")
+            admin("CREATE TABLE freight.t AS FROM (VALUES (1, 'ben'), (2, 'other')) v(id, who)")
+            admin(OWN_ROWS.format(table="freight.t"))
+            reader = User(own, "ben")
+            with admin.connection, reader.connection:
+                assert reader("SELECT id FROM freight.t") == [(1,)]
+                catalog.tables.rename_table("freight.t", "freight.u")
+                assert (2,) not in reader("SELECT id FROM freight.u")
+
+
+@known_issue("a new row is not held to the policies for SELECT", fails_with="DID NOT RAISE")
+@pytest.mark.parametrize(
+    "sql",
+    ["INSERT INTO {} VALUES (3, 'other') RETURNING id", "UPDATE {} SET who = 'other' WHERE id = 1"],
+)
+def test_pol6_a_write_that_reads_makes_no_row_that_it_cannot_see(ann, ben, table, sql):  # noqa: F811
+    ann("""CREATE POLICY adds ON t FOR INSERT WITH CHECK (true);
+        CREATE POLICY changes ON t FOR UPDATE USING (true)""")
+    assert ben.refusal(sql.format(table)) == "42501"
