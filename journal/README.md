@@ -194,3 +194,4 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What do shorter loops in scans, joins and shuffles gain?](blocks-and-narrow-codes.md) | About 4% of the processor time. |
 | [How fast after joins in place?](speed-after-joins-in-place.md) | From 0.88 to 1.97 of the faster peer's time. |
 | [And on queries that were held out?](held-out-queries.md) | Slower than on those that we tuned to. Three others break the fifth promise. |
+| [How do warnings and everyday SQL fare on blind sets?](blind-statements.md) | 17 of 20 double counts are caught. 85% of statements run, and none is silently wrong. |
