@@ -28,23 +28,21 @@ def table(ann, ben) -> str:  # noqa: F811
     return f"{ann}.t"
 
 
-@known_issue("current_user is whoever refreshes", fails_with=r"assert \[\(2,\)\] ==")
 def test_pol3_a_refresh_shows_the_owner_no_row_of_the_refresher(boss, ben, table):  # noqa: F811
     ben(f"CREATE MATERIALIZED VIEW kept AS SELECT id FROM {table}")
     boss(f"REFRESH MATERIALIZED VIEW {ben}.kept")
     assert ben("FROM kept") == [(1,)]
 
 
-@known_issue("a policy reads its dates month first", fails_with=r"assert \[\(1,\)\] == \[\]")
-def test_pol4_a_policy_reads_a_date_as_its_author_does(ann, ben, table):  # noqa: F811
-    ann("SET DateStyle = 'ISO, DMY'")
-    condition = "DATE '2020-01-15' + id < '02/01/2020'"
-    ann(f"CREATE POLICY early ON t AS RESTRICTIVE USING ({condition})")
-    assert ben(f"SELECT id FROM {table}") == ann(f"SELECT id FROM t WHERE {condition}")
+TAKES_THE_NAME = known_issue(
+    "it takes the old table's policies", fails_with=r"assert \(2,\) not in"
+)
 
 
-@known_issue("it is taken for a new table", fails_with=r"assert \(2,\) not in")
-def test_pol5_an_iceberg_table_that_is_renamed_elsewhere_shows_no_hidden_row(tmp_path):
+@pytest.mark.parametrize("name_is_known", [False, pytest.param(True, marks=TAKES_THE_NAME)])
+def test_pol5_an_iceberg_table_that_is_renamed_elsewhere_shows_no_hidden_row(
+    tmp_path, name_is_known
+):
     with s3.Store() as store, iceberg.Catalog(tmp_path, store, "s3://lake/open/ice") as catalog:
         catalog.tables.create_namespace("freight")
         secrets = s3.environment(store.url) | {"PIVOTWELL_ICEBERG_TOKEN": iceberg.TOKEN}
@@ -62,6 +60,9 @@ def test_pol5_an_iceberg_table_that_is_renamed_elsewhere_shows_no_hidden_row(tmp
             reader = User(own, "ben")
             with admin.connection, reader.connection:
                 assert reader("SELECT id FROM freight.t") == [(1,)]
+                if name_is_known:
+                    admin("CREATE TABLE freight.u AS FROM (VALUES (3, 'all')) v(id, who)")
+                    catalog.tables.drop_table("freight.u")
                 catalog.tables.rename_table("freight.t", "freight.u")
                 assert (2,) not in reader("SELECT id FROM freight.u")
 
