@@ -36,6 +36,10 @@ class Plan:
     #: So little that exchanges go to disk, joins spill and broadcasts are refused.
     memory_mib: int = 192
 
+    def is_done(self, record: Record, clients) -> bool:
+        """Asked once the last fault has ended."""
+        return len(record.queries) >= self.queries
+
 
 def run(
     plan: Plan, folder: Path, workload: Workload = JOINS, clients_type=Clients, **options
@@ -89,7 +93,7 @@ def play(plan: Plan, cluster: Cluster, record: Record, clients, foe: type[Nemesi
             job.add_done_callback(lambda _: clients.stop.set())
         try:
             nemesis.rage(plan.seed, plan.kinds, plan.faults, due)
-            while len(record.queries) < plan.queries and not clients.stop.wait(0.05):
+            while not plan.is_done(record, clients) and not clients.stop.wait(0.05):
                 nemesis.revive_the_dead()
         finally:
             clients.stop.set()

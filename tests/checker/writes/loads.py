@@ -19,6 +19,7 @@ from tests.checker.writes import run as plain
 from tests.checker.writes.record import Record, Write
 
 _MOST_LITERAL_ROWS = 30
+_MOST_FURTHER_QUERIES = 2000
 #: A round takes a sixteenth of a slot's memory, which 30,000 rows so padded exceed.
 _PADDING = " " * 700
 _BAD_ROW, _NO_NUMBER = "0\tbad\n", "22P02"
@@ -105,6 +106,13 @@ class Plan(plain.Plan):
     faults: int = 60
     #: Inserts are gathered if five statements write at one coordinator.
     clients: int = 20
+
+    def is_done(self, record: Record, clients: Clients) -> bool:
+        """Inserts meet about twice in 500 statements, by chance. A run goes on until some do."""
+        return super().is_done(record, clients) and (
+            len(record.queries) >= self.queries + _MOST_FURTHER_QUERIES
+            or bool(history.select(clients.doors, _GROUPS))
+        )
 
 
 _OWN = {
