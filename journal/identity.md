@@ -36,6 +36,19 @@ It now has disk ids, cluster ids, adoptions with and without the later ids, and 
 - **A new disk under the name of a replica that lives on elsewhere** can still help to prove a stale catalog. That is the price of letting emptied disks rejoin unaided, and the
   simulation counts it as damage to that replica.
 
+## What a second tester found
+
+Five of the six cases in `tests/bugs/test_cluster_ids.py` gave old rows or lost a table. Three rules mend them, and each refuses in doubt.
+
+- **A refusal threw evidence away.** A worker with a later id used to stop a stale catalog by joining. Now it names its disk as it calls, and a listed disk with an unknown id
+  counts as ahead, until the same disk joins with a known id or the catalog is accepted. That also stops the reads of a coordinator whose workers were adopted.
+  The price is that a trial's copy stops the cluster while its original is away. Only the coordinator's memory holds this, and the simulation does not model it.
+- **A restored file can be copied before it starts.** So a restored catalog takes another id at its first proof, like any copy.
+- **An administrator may adopt a trial's id.** A forced history is now refused where a quorum of the catalog's replicas is at hand, and none of them took part in it.
+  That is no help if those are away, or if the trial kept the disks' ids and forced nothing.
+
+The sixth is open: a rehearsal that adopts keeps the real workers that are pointed at it. And a standby that is promoted on copies of all folders is proven without `ACCEPT`, so it keeps the id.
+
 ## What is left
 
 Snapshots of all machines keep every id, and a start from them looks like a start after a loss of power. A new id at each such start would outdate every backup

@@ -65,7 +65,6 @@ def go_on_with_the_first(cluster: Cluster, folder: Path) -> None:
         node.kill()
 
 
-@known_issue("a worker with a later id is only refused", fails_with=r"it is stale: \[1, 2\]")
 def test_id1_a_worker_with_a_later_id_stops_a_catalog_that_was_rolled_back(tmp_path):
     """The second coordinator was down meanwhile. All workers run, and the first has the row."""
     with started(tmp_path, workers=3, coordinators=2, catalog="sqlite") as cluster:
@@ -82,7 +81,6 @@ def test_id1_a_worker_with_a_later_id_stops_a_catalog_that_was_rolled_back(tmp_p
         assert found in [*REFUSALS, [1, 2, 3]], f"it is stale: {found}"
 
 
-@known_issue("a new disk says that the old one is gone", fails_with=r"it is stale: \[1, 2\]")
 def test_id2_a_new_disk_proves_nothing_beside_the_replica_whose_name_it_has(cluster, tmp_path):
     """The replica that went on comes first, under another name."""
     run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n UNION SELECT 2")
@@ -104,7 +102,6 @@ def test_id2_a_new_disk_proves_nothing_beside_the_replica_whose_name_it_has(clus
     assert found in [*REFUSALS, [1, 2, 3]], f"it is stale: {found}"
 
 
-@known_issue("a copy of a restored catalog keeps its id", fails_with="it took the trial: 42P01")
 def test_id3_a_rehearsal_on_a_copy_of_the_restored_catalog_has_its_own_id(cluster, tmp_path):
     """Two of its workers are then started in the place of the cluster's."""
     backup = fill_and_stop(cluster)
@@ -122,7 +119,6 @@ def test_id3_a_rehearsal_on_a_copy_of_the_restored_catalog_has_its_own_id(cluste
     assert found in [*REFUSALS, [1, 2]], f"it took the trial: {found}"
 
 
-@known_issue("the advice names a trial's id", fails_with="it took the trial: 42P01")
 def test_id4_one_worker_of_a_trial_is_not_replayed_over_all_replicas(cluster, tmp_path):
     """The trial is the manual's, and the administrator does what each message says."""
     backup = fill_and_stop(cluster)
@@ -152,7 +148,6 @@ def test_id4_one_worker_of_a_trial_is_not_replayed_over_all_replicas(cluster, tm
     assert found in [*REFUSALS, [1, 2]], f"it took the trial: {found}"
 
 
-@known_issue("the fence stops no read", fails_with=r"it is stale: \[1\]")
 def test_id5_a_cluster_that_has_been_fenced_reads_no_old_rows(cluster, tmp_path):
     """One worker knows only the old coordinator, and reads the files of those that were adopted."""
     run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")

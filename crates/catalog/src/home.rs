@@ -52,7 +52,8 @@ impl Catalog {
             return Ok(());
         }
         self.database().write(Durability::Now, |db| {
-            if origin(db.counter(HOME)?, now) == Origin::Copy && identity::restored(db)?.is_none() {
+            // Also one that was restored: its file may have been copied since, with the id that it got.
+            if origin(db.counter(HOME)?, now) == Origin::Copy {
                 identity::succeed(db, &[])?;
             }
             identity::forget_restore(db).and_then(|()| note(db, now))

@@ -16,6 +16,7 @@ mod backups;
 mod catalog_replicas;
 mod commit_result;
 mod committing;
+mod deserters;
 mod disk_registry;
 mod giving_up;
 mod in_transit;
@@ -90,6 +91,7 @@ struct Shared {
     proof_wanted: Notify,
     /// Too few replicas answered the last renewal.
     has_lapsed: AtomicBool,
+    deserters: Mutex<deserters::Deserters>,
     /// The last period that was proven, and the queries that were running by then.
     earlier_queries: Mutex<Option<(Period, BTreeSet<QueryId>)>>,
     /// The last that was made for a commit. Held while another is.
@@ -143,6 +145,7 @@ impl Storage {
             findings: watch::Sender::new((0, Err(unproven()))),
             proof_wanted: Notify::new(),
             has_lapsed: AtomicBool::default(),
+            deserters: Mutex::default(),
             earlier_queries: Mutex::default(),
             last_record: Mutex::default(),
             replica_snapshot: SharedMaking::new(),

@@ -55,7 +55,7 @@ pub fn restore(RestoreFlags { catalog, from, adopt, no_replay }: RestoreFlags) -
         later_ids: ids.iter().map(ToString::to_string).collect(),
         holds_replay: no_replay,
     });
-    let id = pivotwell_catalog::restore(&from, &catalog.catalog, adoption.as_ref())?;
+    pivotwell_catalog::restore(&from, &catalog.catalog, adoption.as_ref())?;
     let next = match adoption {
         None => {
             "The old cluster's workers cannot join it. Start it with new workers, and run ALTER \
@@ -72,6 +72,6 @@ pub fn restore(RestoreFlags { catalog, from, adopt, no_replay }: RestoreFlags) -
              from them. Then make a new backup."
         }
     };
-    eprintln!("The catalog is restored, with the new cluster id {id}. {next}");
+    eprintln!("The catalog is restored, with a new cluster id. {next}");
     Ok(())
 }

@@ -86,7 +86,8 @@ impl History {
 
     /// A cluster that is cloned by snapshots of all its disks keeps every id, but starts on doubtful disks.
     /// So a history that has been forced since the catalog's needs the disks at hand: enough of its own
-    /// for a quorum may have taken part, and one of a catalog that is still in its place has.
+    /// for a quorum may have taken part, and one of a catalog that is still in its place has. So has one
+    /// of any catalog whose replicas are a quorum without it, since a trial's id may have been adopted.
     fn is_disowned(
         &self,
         catalog: &Self,
@@ -96,9 +97,10 @@ impl History {
         let took_part = |disk| held(disk).map(|last| last.revision >= self.forced_at);
         let is_deserted = catalog.set.members.is_empty()
             || catalog.set.disks().any(|it| took_part(it) == Some(true));
+        let has_stayed = catalog.set.is_quorum(|it| took_part(it) == Some(false));
         (catalog.last_revision() + 1..=self.last_revision()).contains(&self.forced_at)
             && !(self.set.could_hide_a_commit(|it| took_part(it) != Some(false))
-                && (has_moved || is_deserted))
+                && (has_moved && !has_stayed || is_deserted))
     }
 
     fn last_revision(&self) -> u64 {
@@ -160,6 +162,8 @@ mod tests {
         let elsewhere = History { set: set_of(7..9), ..clone };
         assert_eq!(real.choose(&[&elsewhere], false, on(&[])), refused);
         assert_eq!(real.choose(&[&elsewhere], true, on(&[])), Ok(0));
+        assert_eq!(real.choose(&[&elsewhere], true, on(&[&real, &real])), refused);
+        assert_eq!(backup.choose(&[&elsewhere, &real], true, on(&[&real, &real])), Ok(1));
     }
 
     #[test]

@@ -8,7 +8,7 @@ mod claims;
 mod envelope;
 mod silence;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use pivotwell_protocol::{ClusterIds, Error, Hello, Order, Report, Result, SqlState};
+use pivotwell_protocol::{ClusterIds, DiskId, Error, Hello, Order, Report, Result, SqlState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -70,11 +70,16 @@ pub struct Host {
 pub struct SharedHost {
     host: Arc<Mutex<Host>>,
     last_stranger: Arc<Mutex<Option<String>>>,
+    strangers: Arc<Mutex<BTreeMap<DiskId, String>>>,
 }
 
 impl From<Host> for SharedHost {
     fn from(host: Host) -> Self {
-        Self { host: Arc::new(host.into()), last_stranger: Arc::default() }
+        Self {
+            host: Arc::new(host.into()),
+            last_stranger: Arc::default(),
+            strangers: Arc::default(),
+        }
     }
 }
 
@@ -87,11 +92,21 @@ impl SharedHost {
     pub fn last_stranger(&self) -> Option<String> {
         self.last_stranger.lock().clone()
     }
+
+    pub fn has_strangers(&self) -> bool {
+        !self.strangers.lock().is_empty()
+    }
+
+    /// The disks of all such workers since the last call, and their clusters.
+    pub fn take_strangers(&self) -> BTreeMap<DiskId, String> {
+        std::mem::take(&mut self.strangers.lock())
+    }
 }
 
 /// Whom a worker works for already.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Allegiance {
+    pub disk: Option<DiskId>,
     pub cluster: Option<String>,
     /// The coordinators to which it has a stream, perhaps at other addresses.
     pub joined: BTreeSet<String>,
@@ -235,6 +250,7 @@ impl Control {
             }
             tracing::warn!(peer = ?request.remote_addr(), %refusal, "refused a worker");
             self.host.last_stranger.lock().clone_from(&allegiance.cluster);
+            self.host.strangers.lock().extend(allegiance.disk.zip(allegiance.cluster.clone()));
             Status::permission_denied(refusal.message)
         })?;
         let mut incoming = request.into_inner();

@@ -43,7 +43,11 @@ struct State {
 
 impl State {
     fn allegiance(&self, stored: &FileStore) -> Allegiance {
-        Allegiance { cluster: stored.cluster().id(), joined: self.joined.clone() }
+        Allegiance {
+            disk: Some(stored.mount().id),
+            cluster: stored.cluster().id(),
+            joined: self.joined.clone(),
+        }
     }
 }
 
@@ -159,7 +163,8 @@ async fn call(
                 tracing::error!(coordinator = address, %refusal, "cannot join");
                 return Err(refusal.with_hint(format!(
                     "Point it at its own cluster. If that cluster's catalog is lost, restore a backup \
-                     of it with: pivotwell restore --adopt {}. To move the worker to this cluster \
+                     of it with: pivotwell restore --adopt {}. Never do so if this folder is a trial's: \
+                     its changes would replace the cluster's. To move the worker to this cluster \
                      instead, empty its folder, and with that give up its stored files.",
                     node.stored.cluster().id().unwrap_or_default()
                 )));

@@ -135,6 +135,7 @@ impl Storage {
         let catalog = &self.0.catalog;
         let (heard, period) = (self.heard_disks(), catalog.period());
         catalog.accept_as_latest(self.epoch(), seen, &heard)?;
+        self.0.deserters.lock().dismiss();
         heard.iter().for_each(|holder| self.update_member(holder, |it| it.saw_acceptance = true));
         let epochs = self.fresh_epochs()?;
         self.compare(&Answers::new(), &epochs);

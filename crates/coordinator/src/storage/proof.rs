@@ -55,10 +55,15 @@ impl Finding {
             names if names.is_empty() => names,
             names => format!(" These catalog replicas have not joined: {names}."),
         };
+        let witness = match self.stranger {
+            Some(_) => "This coordinator or a refused worker",
+            None => "This coordinator",
+        };
         let refused = self.stranger.map(|id| {
             format!(
                 " A worker of the cluster {id} has been refused. If this catalog is an earlier one of \
-                 that cluster, restore it with --adopt {id}."
+                 that cluster, restore it with --adopt {id}. Never adopt the id of a trial: stop its \
+                 workers, and start the cluster's own."
             )
         });
         let missing = missing + &refused.unwrap_or_default();
@@ -69,7 +74,7 @@ impl Finding {
                     .with_detail(format!(
                         "{} has seen a commit that the catalog lacks. Nothing is read, changed or \
                          deleted.{missing}",
-                        ahead.as_deref().unwrap_or("This coordinator")
+                        ahead.as_deref().unwrap_or(witness)
                     ))
                     .with_hint(
                         "Start the coordinator with the latest catalog. If that is lost for good, \
@@ -102,6 +107,7 @@ impl Storage {
     pub(super) fn is_proven(&self) -> bool {
         self.0.catalog.proven_period().is_some()
             && self.0.disk_registry.borrow().ahead().next().is_none()
+            && self.0.deserters.lock().disks.is_empty()
     }
 
     /// Returns once this period has a proof, and fails if it gets none. It is for work within a
@@ -200,6 +206,7 @@ impl Storage {
     }
 
     async fn attempt(&self, replay: &mut Replay) -> Result<Finding> {
+        self.review_deserters().await?;
         if self.is_proven() {
             let finding = self.renew().await?;
             if self.is_proven() {
@@ -307,6 +314,8 @@ impl Storage {
         let ahead = ahead.cloned().collect_vec();
         drop(disk_registry);
         reports.extend(ahead.iter().map(|it| (it.holder.disk, Report::Ahead)));
+        let deserters = self.0.deserters.lock().disks.clone();
+        reports.extend(deserters.keys().map(|disk| (*disk, Report::Ahead)));
         let evidence = Evidence {
             set: &set,
             reports: &reports,
@@ -329,8 +338,10 @@ impl Storage {
         Ok(Finding {
             verdict: if is_overtaken { Verdict::Waiting } else { verdict },
             missing: missing.cloned().collect(),
-            may_outvote: verdict == Verdict::Stale && evidence.holds_without_those_ahead(),
-            stranger: self.0.driver.host.last_stranger(),
+            may_outvote: verdict == Verdict::Stale
+                && deserters.is_empty()
+                && evidence.holds_without_those_ahead(),
+            stranger: deserters.into_values().next().or_else(|| self.0.driver.host.last_stranger()),
         })
     }
 
