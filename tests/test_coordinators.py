@@ -163,7 +163,7 @@ def test_a_node_of_another_cluster_is_told_so(tmp_path):
             wait_until(lambda: "belongs to another cluster" in log.read_text(), "a refusal")
         with running(with_flags(command, certificates=ours.folder / "certificates"), log) as worker:
             assert worker.wait(timeout=30) != 0
-        assert "belongs to another cluster: its catalog is" in log.read_text()
+        assert "belongs to another cluster: its id is" in log.read_text()
         assert "belongs to another cluster" in ours.log_of(ours.coordinator)
         assert ours.active_workers() == 1
 
