@@ -106,10 +106,15 @@ impl Ledger {
                 && (matches!(state(), SliceState::Committed { .. })
                     || self.second_sources.contains_key(&(output.stage, output.slice)))
         };
-        for exchange in self.exchanges.values_mut() {
+        for (&id, exchange) in &mut self.exchanges {
             exchange.lost.retain(|&position| {
-                let output = &exchange.outputs[position];
-                !stands(output) || exchange.unreadable.contains(&output.attempt)
+                let output = &mut exchange.outputs[position];
+                let is_back = stands(output) && !exchange.unreadable.contains(&output.attempt);
+                // A replica may have taken the place of a lost output whose holder then left.
+                if is_back && std::mem::take(&mut output.is_awaited) {
+                    self.moves.push(output.moved(id, output.attempt));
+                }
+                !is_back
             });
         }
     }
