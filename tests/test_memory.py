@@ -99,9 +99,13 @@ SPILLING = {
         f"last_value(amount) OVER (ORDER BY id {WHOLE})",
         f"nth_value(amount, 5) OVER (ORDER BY id {WHOLE})",
     ),
-    "giant_among_small": over_one_partition("max(amount) OVER (PARTITION BY skewed)"),
+    "giant_among_small": over_one_partition(
+        "max(amount) OVER (PARTITION BY skewed)",
+        "last_value(skewed % 1000) OVER (PARTITION BY skewed)",
+    ),
 }
 FITTING = {
+    "giant_total": over_one_partition("max(amount) OVER (PARTITION BY skewed)"),
     "wide_filter": "SELECT count(*) FROM facts WHERE id < 500000 AND repeat(text, 40) LIKE '%00%'",
     "groups": "SELECT count(*), max(n) FROM (SELECT text, count(*) AS n FROM facts GROUP BY 1) t",
     "distinct": """SELECT third, count(DISTINCT text), count(*), min(sparse), sum(DISTINCT sparse),

@@ -53,7 +53,7 @@ MARK = 0x1122334455667700
 MARKED = f"(SELECT i, {MARK} + i % 2 * 2 AS v FROM generate_series(1, {ROWS}) g(i))"
 SPILLING = {
     "sort": f"SELECT v, row_number() OVER (ORDER BY i * 7919 % 1000003, i) AS w FROM {MARKED} t",
-    "window": f"SELECT v, count(*) OVER () AS w FROM {MARKED} t",
+    "window": f"SELECT v, last_value(greatest(i, {ROWS})) OVER () AS w FROM {MARKED} t",
     "join": f"SELECT (a.v + b.v) / 2 AS v, a.i AS w FROM {MARKED} a JOIN {MARKED} b ON a.i = b.i",
 }
 
