@@ -6,14 +6,8 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use datafusion::arrow::array::{
-    Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, Decimal128Array, Int64Array,
-    StructArray,
-};
-use datafusion::arrow::compute::try_binary;
-use datafusion::arrow::datatypes::{
-    DataType, Decimal128Type, FieldRef, Fields, Int64Type, SchemaRef,
-};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, StructArray};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Int64Type, SchemaRef};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
@@ -61,7 +55,7 @@ impl Copies {
 }
 
 /// `call` over rows that count as often as the product of their `weights` says. If it is given `states`,
-/// it merges those in place of its arguments, times the digits of a decimal that may follow them. Its own states are those of `call`, which is bound to `read`.
+/// it merges those in place of its arguments. Its own states are those of `call`, which is bound to `read`.
 pub fn weighted(
     (call, read): (Arc<AggregateFunctionExpr>, &SchemaRef),
     states: Option<Arguments>,
@@ -72,9 +66,7 @@ pub fn weighted(
     if own.multiplier.is_none() && !weights.is_empty() {
         return internal_err!("{} cannot be given weights", call.fun().name());
     }
-    let has_factor = states.as_ref().map_or(0, Vec::len) > call.state_fields()?.len();
-    let own =
-        Weighted { reads_states: states.is_some(), has_factor, weights: weights.len(), ..own };
+    let own = Weighted { reads_states: states.is_some(), weights: weights.len(), ..own };
     own.bind([states.unwrap_or_else(|| call.expressions()), weights].concat(), input)
 }
 
@@ -165,8 +157,6 @@ struct Weighted {
     /// `None` if copies change nothing.
     multiplier: Option<Arc<Multiplier>>,
     reads_states: bool,
-    /// The states are followed by a factor.
-    has_factor: bool,
     /// So many of its last arguments are weights.
     weights: usize,
     keeps_states: bool,
@@ -175,7 +165,7 @@ struct Weighted {
 
 impl PartialEq for Weighted {
     fn eq(&self, other: &Self) -> bool {
-        let shape = |it: &Self| (it.reads_states, it.has_factor, it.weights, it.keeps_states);
+        let shape = |it: &Self| (it.reads_states, it.weights, it.keeps_states);
         self.call == other.call && shape(self) == shape(other)
     }
 }
@@ -196,7 +186,6 @@ impl Weighted {
             call,
             multiplier,
             reads_states: false,
-            has_factor: false,
             weights: 0,
             keeps_states: false,
             signature,
@@ -289,24 +278,6 @@ fn products(weights: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
     if has_overflowed { Err(raise(out_of_range("bigint"))) } else { Ok(products) }
 }
 
-/// The states of sums of decimals, times the digits of the decimals that come last among the `arguments`.
-fn times_factor(arguments: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
-    let [sums, carries @ .., factors] = arguments else {
-        return internal_err!("a factor needs states");
-    };
-    let [sums, factors] = [sums, factors].map(|it| it.as_primitive::<Decimal128Type>());
-    let overflow = || raise(out_of_range("numeric value"));
-    let products: Decimal128Array =
-        try_binary(sums, factors, |sum, factor| sum.mul_checked(factor)).map_err(|_| overflow())?;
-    let has_carried =
-        |it: &ArrayRef| it.as_primitive::<Int64Type>().iter().flatten().any(|it| it != 0);
-    if carries.iter().any(has_carried) {
-        return Err(overflow());
-    }
-    let products: ArrayRef = Arc::new(products.with_data_type(sums.data_type().clone()));
-    Ok([products].into_iter().chain(carries.iter().cloned()).collect())
-}
-
 impl GroupsAccumulator for Groups {
     fn update_batch(
         &mut self,
@@ -329,7 +300,6 @@ impl GroupsAccumulator for Groups {
     ) -> Result<Vec<ArrayRef>> {
         let (own, weights) = values.split_at(values.len() - self.own.weights);
         let states = match self.own.reads_states {
-            true if self.own.has_factor => times_factor(own)?,
             true => own.to_vec(),
             false => self.merged.convert_to_state(own, filter)?,
         };
