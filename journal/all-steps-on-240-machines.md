@@ -120,6 +120,8 @@ On 60 machines at 21 queries a second, `a_customers_history` reached 13, with ha
 | `05`, `08`, `15`, `25`, `27` | 5 to 9 | 9 to 23 | They shuffle the shipments, `15` and `25` though their keys are in order. |
 | `28_top_of_each_group` | 21 | Over 30 | It shuffles all shipments for the window, whose hot partition ends 7 s after the others, and then all scans. |
 
+`06_skew_on_both_sides` takes 17 s because it makes every pair for a sum of products. `22458e50` is a draft that sums them without pairs. It was never tested, so it is reverted.
+
 ## Not run
 
 Nothing ran on more than 240 machines. Nor did the misjudged sides, the counts that waver at the broadcast limit, a machine lost at 75% of a shuffle, or the shuffles with true statistics.
