@@ -84,7 +84,9 @@ SPILLING = {
         array_agg(amount ORDER BY id) AS amounts
         FROM facts WHERE third = 0 GROUP BY id % 20000) AS t""",
     "whole_partition": over_one_partition(
-        "sum(amount) OVER ()", "count(sparse) FILTER (WHERE third = 1) OVER ()"
+        "sum(amount) OVER ()",
+        "count(sparse) FILTER (WHERE third = 1) OVER ()",
+        "last_value(least(id + 1, 1)) OVER ()",
     ),
     "giant_peers": over_one_partition(
         "sum(amount) OVER (ORDER BY third)",
@@ -105,6 +107,9 @@ SPILLING = {
     ),
 }
 FITTING = {
+    "totals": over_one_partition(
+        "sum(amount) OVER ()", "count(sparse) FILTER (WHERE third = 1) OVER ()"
+    ),
     "giant_total": over_one_partition("max(amount) OVER (PARTITION BY skewed)"),
     "wide_filter": "SELECT count(*) FROM facts WHERE id < 500000 AND repeat(text, 40) LIKE '%00%'",
     "groups": "SELECT count(*), max(n) FROM (SELECT text, count(*) AS n FROM facts GROUP BY 1) t",
