@@ -2,7 +2,7 @@
 
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
-use pivotwell_catalog::{Need, QualifiedName, Refill, WrittenName, conflict};
+use pivotwell_catalog::{Need, QualifiedName, Refill, RoleId, WrittenName, conflict};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::{Creation, Insertion};
 
@@ -54,9 +54,10 @@ impl Request {
         let insertion = Insertion::into_new(definition.clone(), layout.clone());
         let renamed = |text: String| text.replace(&view.name, &entry.name);
         // A policy or a view may choose rows by `current_user`, and the owner gets to read them.
+        // What was made before the first user belongs to the cluster, and so to every administrator.
         let own = self.viewer.variables.clone();
         let owner = directory.role_name(entry.owner);
-        if owner != who.name {
+        if entry.owner != RoleId::CLUSTER && owner != who.name {
             self.viewer.variables = own.with_role(owner);
         }
         let rows = self.assigned(&insertion, query).await;
