@@ -6,7 +6,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 from pathlib import Path
 
 from tests.checker import network, report
@@ -29,7 +29,7 @@ class Scenario:
         if any(self.kinds[name].partition for name in plan.kinds) and not network.is_available():
             print(f"Partitions are skipped: {network.obstacle()}.")
             plan.kinds = [name for name in plan.kinds if not self.kinds[name].partition]
-        record = self.run(plan, folder)
+        record = self.run(replace(plan, checks=self.checks), folder)
         (folder / "timeline.txt").write_text(report.timeline(record))
         violations = judge(record, self.checks)
         return not violations, f"{self.summary(record)}\n{report.verdict(violations)}"
@@ -56,7 +56,7 @@ class Scenario:
         )
         add = parser.add_argument
         for option in fields(self.plan):
-            if option.name != "kinds":
+            if option.name not in ("kinds", "checks"):
                 flag = "--" + option.name.replace("_", "-")
                 add(flag, type=option.type, default=option.default, help="%(default)s")
         add("--kinds", nargs="+", choices=self.kinds, default=argparse.SUPPRESS)

@@ -19,6 +19,14 @@ _MOST_BEGINNINGS = 8
 
 Check = Callable[[Record], Iterator[str]]
 
+COVERAGE: set[Check] = set()
+
+
+def coverage(check: Check) -> Check:
+    """Marks a check that a run has met its case. Faults go on until it has, in `run.play`."""
+    COVERAGE.add(check)
+    return check
+
 
 def exact_answers(record: Record) -> Iterator[str]:
     """A completed query returns exactly the right multiset, in order if it asks for one."""
@@ -99,6 +107,7 @@ def nothing_left_behind(record: Record) -> Iterator[str]:
     yield from record.leftovers
 
 
+@coverage
 def faults_hit(record: Record) -> Iterator[str]:
     """A run in which no work had to be done again has shown nothing."""
     entries = [entry for query in record.queries for entry in query.entries]

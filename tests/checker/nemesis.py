@@ -35,7 +35,9 @@ class Nemesis:
         self._witness = cluster
         self._newest_query_id = 0
 
-    def rage(self, seed: int, kinds: list[str], count: int, due: Callable[[int], bool]) -> None:
+    def rage(
+        self, seed: int | str, kinds: list[str], count: int, due: Callable[[int], bool]
+    ) -> None:
         """Inflicts `count` faults, each once it is `due`, and returns when all have ended."""
         blows: list[Future] = []
         with ThreadPoolExecutor(len(self._cluster.nodes)) as threads:
@@ -58,7 +60,7 @@ class Nemesis:
                 self._record.incidents.append(f"{node.name} died unprovoked by {time.time():.1f}")
                 self._cluster.restart(node)
 
-    def _deal(self, seed: int, kinds: list[str]) -> Iterator[str]:
+    def _deal(self, seed: int | str, kinds: list[str]) -> Iterator[str]:
         """Each kind once, so that a short run has them all, and then by weight."""
         rng = random.Random(f"{seed} kinds")
         yield from rng.sample(kinds, len(kinds))

@@ -17,7 +17,7 @@ from tests.checker import clients, history
 from tests.checker import run as first
 from tests.checker.command import Scenario
 from tests.checker.faults import KINDS
-from tests.checker.judge import CHECKS, errors_follow_rows
+from tests.checker.judge import CHECKS, coverage, errors_follow_rows
 from tests.checker.record import Record
 
 _LONGEST_PARKING_SECONDS = 3
@@ -60,6 +60,7 @@ class Clients(clients.Clients):
         return obeyed
 
 
+@coverage
 def parkings_hit(record: Record) -> Iterator[str]:
     if not any(it.tag in record.resumed and it.error is None for it in record.queries):
         yield "no query that had been parked completed"

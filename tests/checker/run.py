@@ -4,8 +4,10 @@ import contextlib
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+
+import psycopg
 
 from harness import namespaces
 from harness.client import Client
@@ -13,17 +15,20 @@ from harness.cluster import Cluster, RemoteCluster, wait_until
 from tests.checker import history, network
 from tests.checker.clients import Clients
 from tests.checker.faults import KINDS, OTHER_DISK, Kind
+from tests.checker.judge import COVERAGE, Check, judge
 from tests.checker.nemesis import Nemesis, note_memory
 from tests.checker.record import Record
 from tests.checker.workload import JOINS, Workload
 
 _MEMORY_READING_SECONDS = 0.1
 _CLEANING_SECONDS = 60
+#: The rarest case is met by one fault in five, so these all miss it once in 600,000 runs.
+_MOST_FURTHER_FAULTS = 60
 
 
 @dataclass
 class Plan:
-    """A run lasts until it has had at least this many queries, and this many faults."""
+    """A run lasts until it has had at least this many queries and faults, and has met its cases."""
 
     queries: int = 2000
     faults: int = 300
@@ -35,10 +40,8 @@ class Plan:
     slots: int = 1
     #: So little that exchanges go to disk, joins spill and broadcasts are refused.
     memory_mib: int = 192
-
-    def is_done(self, record: Record, clients) -> bool:
-        """Asked once the last fault has ended."""
-        return len(record.queries) >= self.queries
+    #: What will judge the run. Those that are `COVERAGE` say which cases it must meet.
+    checks: list[Check] = field(default_factory=list, repr=False)
 
 
 def run(
@@ -93,13 +96,30 @@ def play(plan: Plan, cluster: Cluster, record: Record, clients, foe: type[Nemesi
             job.add_done_callback(lambda _: clients.stop.set())
         try:
             nemesis.rage(plan.seed, plan.kinds, plan.faults, due)
-            while not plan.is_done(record, clients) and not clients.stop.wait(0.05):
+            while len(record.queries) < plan.queries and not clients.stop.wait(0.05):
                 nemesis.revive_the_dead()
+            for further in range(0, _MOST_FURTHER_FAULTS * bool(plan.faults), 2):
+                if clients.stop.is_set() or _has_met_its_cases(plan, cluster, record):
+                    break
+                nemesis.rage(f"{plan.seed} {further}", plan.kinds, 2, lambda _: True)
         finally:
             clients.stop.set()
     for job in jobs:
         job.result()
     nemesis.revive_the_dead()
+
+
+def _has_met_its_cases(plan: Plan, cluster: Cluster, record: Record) -> bool:
+    """A seed fixes the faults, but not what they strike. Call it while every node is well."""
+    if not (checks := [check for check in plan.checks if check in COVERAGE]):
+        return True
+    ended = list(record.queries)
+    try:
+        entries = history.entries(cluster)
+    except psycopg.OperationalError:
+        return False
+    so_far = replace(record, queries=[replace(it, entries=entries[it.tag]) for it in ended])
+    return not judge(so_far, checks)
 
 
 def files(cluster: Cluster) -> set[Path]:

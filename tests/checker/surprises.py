@@ -19,7 +19,7 @@ from harness.oracle import Oracle
 from tests.checker import run as first
 from tests.checker.command import Scenario
 from tests.checker.faults import KINDS
-from tests.checker.judge import CHECKS, errors_follow_rows
+from tests.checker.judge import CHECKS, coverage, errors_follow_rows
 from tests.checker.record import Answer, Query, Record
 from tests.checker.workload import Case, Workload
 
@@ -122,6 +122,7 @@ class Surprises(Workload):
         return found
 
 
+@coverage
 def counts_cause_pivots(record: Record) -> Iterator[str]:
     """A run has shown nothing unless counts alone made a join pivot after a part of it had run."""
     if not any(

@@ -1,12 +1,14 @@
 """Short runs of the checker. They count queries and faults, so a slow machine only takes longer."""
 
+from dataclasses import replace
+
 import pytest
 
 from harness import namespaces, paths
 from harness.cluster import Cluster, wait_until
 from tests.checker import history, hostile, network, parking, report, surprises
 from tests.checker.faults import KINDS
-from tests.checker.judge import judge
+from tests.checker.judge import CHECKS, judge
 from tests.checker.run import Plan, run
 from tests.checker.takeover import run as takeover
 from tests.checker.writes import backups, changes, keys, loads, new_files, outside, past
@@ -21,7 +23,7 @@ def may_partition():
 
 
 def check(plan: Plan, folder) -> None:
-    record = run(plan, folder)
+    record = run(replace(plan, checks=CHECKS), folder)
     (folder / "timeline.txt").write_text(report.timeline(record))
     violations = judge(record)
     assert not violations, f"{report.verdict(violations)}\n{report.summary(record)}\nin {folder}"

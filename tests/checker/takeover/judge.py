@@ -36,6 +36,7 @@ def one_true_history(record: Record) -> Iterator[str]:
             yield f"{query} ended with {query.error} after {len(query.rows)} rows, but {flaw}"
 
 
+@first.coverage
 def takeovers_hit(record: Record) -> Iterator[str]:
     """A run in which no half-delivered answer changed hands has shown nothing."""
     if not any(resumed_in_mid_stream(query, record) for query in record.queries):

@@ -22,6 +22,7 @@ from harness.cluster import Cluster
 from tests.checker import history
 from tests.checker import run as first
 from tests.checker.clients import attempt
+from tests.checker.judge import coverage
 from tests.checker.record import Query
 from tests.checker.several import Doors, await_every_end
 from tests.checker.writes import clients, faults, judge, record
@@ -193,6 +194,7 @@ def no_needless_failure(seen: Record) -> Iterator[str]:
     yield from judge.no_needless_failure(replace(seen, queries=seen.queries + seen.steps + wanted))
 
 
+@coverage
 def backups_were_struck(seen: Record) -> Iterator[str]:
     if not any(it.name and seen.faults_during(it) for it in seen.backups):
         yield "no backup was made under a fault"

@@ -15,6 +15,7 @@ import psycopg
 
 from tests.checker import report
 from tests.checker.clients import attempt
+from tests.checker.judge import coverage
 from tests.checker.record import Error, Query
 from tests.checker.writes import clients, faults, judge, row_model, upkeep
 from tests.checker.writes.record import Write
@@ -123,6 +124,7 @@ def no_needless_failure(record: Record) -> Iterator[str]:
     yield from judge.no_needless_failure(replace(record, queries=others))
 
 
+@coverage
 def changes_met(record: Record) -> Iterator[str]:
     confirmed = [it for it in record.writes if it.confirmed and it.case == "statement"]
     if not any(len(it.entries) > 1 for it in confirmed):

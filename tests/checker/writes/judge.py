@@ -112,6 +112,7 @@ def lost_file_is_named(record: Record) -> Iterator[str]:
         yield f"with no copy left of {file}, a read of its table ended with {error}"
 
 
+@first.coverage
 def faults_hit(record: Record) -> Iterator[str]:
     struck = [write for write in record.writes if write.confirmed and record.faults_during(write)]
     if not any(entry.attempts_retried for write in struck for entry in write.entries):

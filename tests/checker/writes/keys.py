@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
+from tests.checker.judge import coverage
 from tests.checker.writes import clients, judge
 from tests.checker.writes import run as plain
 from tests.checker.writes.record import KEY_REPEATED, Claim, Record, Write
@@ -65,6 +66,7 @@ def true_history(record: Record) -> Iterator[str]:
     yield from judge.true_history(replace(record, queries=last_tries))
 
 
+@coverage
 def keys_hit(record: Record) -> Iterator[str]:
     lost = [it for it in record.writes if it.error and it.error.sqlstate == KEY_REPEATED]
     if not any(record.faults_during(write) and not write.claim.is_repeated for write in lost):

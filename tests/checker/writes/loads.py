@@ -1,12 +1,18 @@
 """The scenario that writes, with so many small inserts at once that they are gathered.
 
+Inserts are gathered only if over five meet at one coordinator and table, which clients that each
+go their own way rarely do. So some inserts bring a burst of others along.
+
 Larger batches are sent by `COPY FROM STDIN`, some in several rounds. Some of those end in a bad
 row, and must leave nothing behind.
 """
 
+import contextlib
 import random
 import sys
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -14,12 +20,14 @@ import psycopg
 
 from tests.checker import history
 from tests.checker.clients import attempt
+from tests.checker.judge import coverage
 from tests.checker.writes import clients, judge
 from tests.checker.writes import run as plain
-from tests.checker.writes.record import Record, Write
+from tests.checker.writes.record import Digest, Record, Write
 
 _MOST_LITERAL_ROWS = 30
-_MOST_FURTHER_QUERIES = 2000
+#: One insert in so many has a burst of so many others, whose batches are numbered apart.
+_INSERTS_A_BURST, _BURST, _BURST_BATCHES = 16, 16, 10**7
 #: A round takes a sixteenth of a slot's memory, which 30,000 rows so padded exceed.
 _PADDING = " " * 700
 _BAD_ROW, _NO_NUMBER = "0\tbad\n", "22P02"
@@ -41,7 +49,13 @@ class Load(Write):
 
 
 class Clients(clients.Clients):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._bursts: list[Write] = []
+
     def read_everything(self) -> list:
+        # Until now the record has counted only the statements that the plan asks for.
+        self._record.queries += self._bursts
         if not history.select(self.doors, _GROUPS):
             self._record.incidents.append("no inserts were gathered")
         return super().read_everything()
@@ -50,6 +64,8 @@ class Clients(clients.Clients):
         if write.case != "insert":
             return super()._write(write)
         (batch, size, *_), rng = write.adds, random.Random(f"{self._seed} load {write.tag}")
+        if batch % _INSERTS_A_BURST == 0:
+            self._burst(write.table, _BURST_BATCHES + batch * _BURST)
         if size <= _MOST_LITERAL_ROWS:
             rows = ", ".join(f"({batch}, {n})" for n in range(1, size + 1))
             sql = f"INSERT INTO {write.table} VALUES {rows}"
@@ -65,6 +81,31 @@ class Clients(clients.Clients):
         attempt(self._door_for(load), load, send)
         self._record.queries.append(load)
         return load
+
+    def _burst(self, table: str, first_batch: int) -> None:
+        """Each insert waits until all have their connections, to one coordinator."""
+        coordinator, ready = self.doors.ranked()[0], threading.Barrier(_BURST)
+
+        def insert(batch: int) -> Write:
+            sql, adds = f"INSERT INTO {table} VALUES ({batch}, 1)", Digest.of_whole(batch, 1)
+            write = Write(
+                f"query-{batch}", "insert", sql, {"adaptive": "on"}, table=table, adds=adds
+            )
+            write.coordinator = coordinator
+
+            def send(connection: psycopg.Connection) -> None:
+                with contextlib.suppress(threading.BrokenBarrierError):
+                    ready.wait()
+                connection.execute(sql)
+
+            try:
+                attempt(self._door_for(write), write, send)
+            finally:
+                ready.abort()
+            return write
+
+        with ThreadPoolExecutor(_BURST) as threads:
+            self._bursts.extend(list(threads.map(insert, range(first_batch, first_batch + _BURST))))
 
 
 def _loads(record: Record) -> list[Load]:
@@ -92,6 +133,7 @@ def true_history(record: Record) -> Iterator[str]:
     yield from judge.true_history(replace(record, queries=last_rounds))
 
 
+@coverage
 def loads_hit(record: Record) -> Iterator[str]:
     confirmed = [load for load in _loads(record) if load.confirmed]
     if not any(record.faults_during(load) for load in confirmed):
@@ -104,15 +146,7 @@ def loads_hit(record: Record) -> Iterator[str]:
 class Plan(plain.Plan):
     queries: int = 2000
     faults: int = 60
-    #: Inserts are gathered if five statements write at one coordinator.
     clients: int = 20
-
-    def is_done(self, record: Record, clients: Clients) -> bool:
-        """Inserts meet about twice in 500 statements, by chance. A run goes on until some do."""
-        return super().is_done(record, clients) and (
-            len(record.queries) >= self.queries + _MOST_FURTHER_QUERIES
-            or bool(history.select(clients.doors, _GROUPS))
-        )
 
 
 _OWN = {

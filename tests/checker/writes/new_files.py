@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from tests.checker import history
+from tests.checker.judge import coverage
 from tests.checker.writes import clients, judge
 from tests.checker.writes import run as plain
 from tests.checker.writes.record import Record, Write
@@ -70,6 +71,7 @@ def true_history(record: Record) -> Iterator[str]:
     yield from judge.true_history(replace(record, queries=queries))
 
 
+@coverage
 def loads_hit(record: Record) -> Iterator[str]:
     loads = [it for it in record.writes if isinstance(it, Load)]
     if not any(record.faults_during(it) for it in loads):

@@ -18,6 +18,7 @@ import psycopg
 
 from harness import iceberg, s3
 from tests.checker import history
+from tests.checker.judge import coverage
 from tests.checker.writes import clients, judge
 from tests.checker.writes import run as plain
 from tests.checker.writes.faults import KINDS, USUAL_KINDS
@@ -104,6 +105,7 @@ def no_needless_failure(record: Record) -> Iterator[str]:
     yield from judge.no_needless_failure(replace(record, queries=queries))
 
 
+@coverage
 def writes_hit(record: Record) -> Iterator[str]:
     struck = {it.case for it in record.writes if record.faults_during(it)}
     if not struck & {"append", "export"}:

@@ -15,6 +15,7 @@ from functools import partial
 
 from harness.cluster import wait_until
 from tests.checker import history
+from tests.checker.judge import coverage
 from tests.checker.record import Query
 from tests.checker.writes import changes, clients, row_model, upkeep
 from tests.checker.writes.changes import Change, PastRead
@@ -135,6 +136,7 @@ def no_needless_failure(record: Record) -> Iterator[str]:
     yield from changes.no_needless_failure(replace(record, queries=others))
 
 
+@coverage
 def past_was_read(record: Record) -> Iterator[str]:
     reads = [it for it in record.queries if isinstance(it, PastRead) and it.rows and not it.error]
     if not any(record.faults_during(it) for it in reads):

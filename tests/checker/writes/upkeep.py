@@ -29,6 +29,7 @@ from tests.checker import faults as plain_faults
 from tests.checker import history
 from tests.checker import run as first
 from tests.checker.faults import Blow, Kind
+from tests.checker.judge import coverage
 from tests.checker.several import Doors, await_every_end
 from tests.checker.writes import clients, faults, judge, record
 from tests.checker.writes import run as plain
@@ -220,6 +221,7 @@ def no_needless_failure(seen: Record) -> Iterator[str]:
     )
 
 
+@coverage
 def updates_hit(seen: Record) -> Iterator[str]:
     inserts = [it for it in seen.writes if it.case == "insert" and it.confirmed]
     updates = [it for it in seen.writes if it.case == "update" and it.confirmed]
