@@ -44,9 +44,10 @@ def test_a_join_that_is_split_by_key_keeps_its_answer(parcels, join, on):
         run = parcels.check(join.format(on), broadcast_limit="1kB", pivot_chaos=seed)
         return any("by key" in pivot.reason for pivot in run.pivots("split_skew"))
 
-    # What a seed leads to also depends on the order of events, so further ones may be needed.
+    # Chaos may move the aggregate below the join, which leaves no hot key. That depends on the
+    # order of events, and a seed splits by key with odds of a quarter or more.
     first_six = [splits_by_key(seed) for seed in range(1, 7)]
-    assert any(first_six) or any(map(splits_by_key, range(7, 13)))
+    assert any(first_six) or any(map(splits_by_key, range(7, 61)))
 
 
 ASKED = "(SELECT * FROM events WHERE id % 3 = 0) a"
