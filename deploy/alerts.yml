@@ -1,4 +1,4 @@
-# Prometheus alerting rules. docs/deploying.md has the jobs that scrape the nodes.
+# Prometheus alerting rules. docs/monitoring.md has the jobs that scrape the nodes.
 groups:
   - name: pivotwell
     rules:

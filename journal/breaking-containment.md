@@ -36,4 +36,4 @@ These were decided by argument.
   for 10 s on the scheduler's thread. `EXPLAIN` of 250 tables took the coordinator 0.1 to 0.5 s of processor time, so it is now 2 s.
 - We expected a clique of 200 tables to be the planner's worst case. It was two tables.
 
-[What is still open](../docs/sharing.md#limits) is listed with the limits.
+[What is still open](../docs/sharing.md#where-sharing-falls-short) is listed with the limits.

@@ -7,6 +7,8 @@ positions and renamed columns needed nothing new. A query lists the log from the
 The log's bounds of each file are not used, so only partitions and footers rule out rows.
 
 A join of 4 million rows with 200,000 took 0.41 s of processor time over Delta, and the same over its files as plain Parquet (medians of 15, in the quick build on a loaded machine).
+The thirty freight joins at scale 0.4, on the same local files, take 1.09 of Parquet's time as Delta and 1.37 as Iceberg (geometric means). They last about 40 ms, and
+Iceberg adds about 10 ms, which includes asking the tests' catalog for each table. `13_wide_rows` takes over four times as long in both, for a reason that is not known.
 
 The tests' tables are written and read back by `deltalake`. It writes no deletion vectors, so the tests make those by the specification,
 and `deltalake` reads them as the referee. No table of Spark's or Databricks' was tried.

@@ -326,7 +326,7 @@ Each is a module of `benchmarks`, as in `scripts/python -m benchmarks.stored`.
 
 | Module | Commit | Result |
 |---|---|---|
-| `coordinators` | `26c7d3a` | Three finish 2.52 times the short queries of one (aim: 2.4). A takeover adds 0.3 s after a kill, and 3.2 s after a pause. Being able to take over costs under 1%. [More](../docs/coordinators.md). |
+| `coordinators` | `26c7d3a` | Three finish 2.52 times the short queries of one (aim: 2.4). A takeover adds 0.3 s after a kill, and 3.2 s after a pause. Being able to take over costs under 1%. [More](../benchmarks/README.md#several-coordinators). |
 | `crowd`, on all 32 cores | `19df9d6` | The freight joins at scale 10 take 9.7 s on 1,000 worker processes (rounds: 14.7, 9.6, 9.4) and 8.6 s on 16: 1.13 times (aim: 3). |
 | `delivery --repeats 5` | `9975e28` | Ten million rows of 16 columns: 1.85 million rows/s through libpq (aim: 1), and 731 MB/s through ADBC (aim: 500). With 4 columns, 618 MB/s, and 553 in the slowest run. |
 | `stored` | `19df9d6` | 40 million rows load with two copies in 3.7 s. A join takes 160 ms on stored tables and 188 ms on external ones. A one-row insert takes 11.6 ms. 267 MB are repaired in 0.6 s when idle, and 252 MB in 6.8 s under queries. The files' pages have [changed since](stored-tables.md). |

@@ -3,7 +3,7 @@
 One line of SQL killed 12 of 12 workers in 6 s, since its task aborted each and was tried on the next. A
 list of 240 kB took workers of 256 MiB past 3 GiB. After a timeout, `levenshtein` kept three workers from
 all else for the two minutes that they were watched. Nine functions had guards, of some 490.
-[Memory](../docs/memory.md#what-enforces-it) and [failures](../docs/failures.md#a-query-that-crashes-a-worker) say what holds now.
+[Memory](../docs/memory.md) and [failures](../docs/failures.md#a-query-that-crashes-a-worker) say what holds now.
 
 ## The options
 

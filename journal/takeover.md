@@ -58,7 +58,7 @@ stalled coordinator each got the lock in turn, and each had to time out (ee904f3
 ## Figures
 
 `scripts/python -m benchmarks.coordinators` at 26c7d3a, on 16 cores of a machine that ran one other
-benchmark on its other 16. [The docs](../docs/coordinators.md#what-it-costs) have the table. All three targets
+benchmark on its other 16. [The benchmarks](../benchmarks/README.md#several-coordinators) have the table. All three targets
 are met.
 
 Before, we had only a machine with a load of 35 to 110. There three coordinators gave 1.5x to 2.96x, and

@@ -213,7 +213,8 @@ The runs below are later, and also against `2a11e0a`. They were made by the auth
 | The same, 6,000 each from seeds 1000000 and 1010000 | `db2ad4df` | The same holds: 9,929, 2,043 and 28. |
 | The same, 8,000 from seed 900000 | A lightly optimised build with q127 | The same holds: 6,680, 1,299 and 21. |
 | `tests.fuzz.expressions --expressions 20000 --seed 7000` | That build | Of 56,158 cases none had another value, type or SQLSTATE, and none regressed. |
-| `tests.sqllogictest`, all seven files | `df2411ff` | 10,871 of 10,891 pass and none is wrong. The [20 that are refused](../docs/dialect.md#sqlites-sqllogictest) are refused by `2a11e0a` too, which has the same counts in each file. |
+| `tests.sqllogictest`, all seven files | `df2411ff` | 10,871 of 10,891 pass and none is wrong. The 20 that are refused are refused by `2a11e0a` too, which has the same counts in each file. |
+| The same | Since `CREATE INDEX` is accepted | 10,887 pass and none is wrong. The other 4 compare text or bytes with integers, which only SQLite allows. Another 85 are marked as only for other engines. |
 
 ## The expression fuzzer's last run
 

@@ -47,8 +47,8 @@ def processes_in(folder: Path) -> list[str]:
     return found.stdout.split()
 
 
-def test_the_example_in_the_readme_shows_a_pivot(built, tmp_path):
-    example = (paths.ROOT / "README.md").read_text().split("```python\n")[1].split("```")[0]
+def test_the_example_in_the_manual_shows_a_pivot(built, tmp_path):
+    example = (paths.ROOT / "docs/python.md").read_text().split("```python\n")[1].split("```")[0]
     small = {"PIVOTWELL_WORKER_SLOTS": "1", "PIVOTWELL_WORKER_MEMORY": "1GiB"}
     check = "\nassert pivots.num_rows > 0"
     output(*program(built, example + check), cwd=tmp_path, env=os.environ | small)

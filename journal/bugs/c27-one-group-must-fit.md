@@ -14,7 +14,7 @@ them in order (`sorted.rs`). That serves `median`, `percentile_cont`, and `DISTI
 **Cost.** None until a portion is full, at half the largest row. The sort runs on one worker, which it has to itself.
 
 **Left.** `array_agg` and `string_agg` yield the group as one value, which must fit. `percentile_disc` and `mode` are computed from
-such a list, and a window's `median` or `DISTINCT` holds its frame. [The documents](../../docs/memory.md#what-is-not-promised) say so.
+such a list, and a window's `median` or `DISTINCT` holds its frame. [The documents](../../docs/memory.md#when-memory-is-short) say so.
 
 **Second try.** Nine million rows, most in one group, on 192 MiB against DuckDB: integers, doubles with NaN and -0.0, decimals, plain
 numerics, texts and times, with `FILTER`, `DESC`, NULLs and `ROLLUP`. No answer differed. A `DISTINCT` median, and a `DISTINCT`

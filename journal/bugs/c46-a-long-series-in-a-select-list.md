@@ -11,7 +11,7 @@
 **Test.** `test_c46_…` in `tests/bugs/test_budgets.py`.
 
 **Cost.** None. **Left:** any other series in a select list, and one in `FROM` that is computed, numbered or of times, is still one
-list, which must fit a row. [The documents](../../docs/memory.md#what-is-not-promised) now say so.
+list, which must fit a row. [The documents](../../docs/memory.md#when-memory-is-short) now say so.
 
 **Second try.** A tester found that series of 250,000 to 262,000 steps, which had fitted a list, lost their order in a view and failed as a key. They are lists again.
 

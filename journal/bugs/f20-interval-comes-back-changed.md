@@ -14,4 +14,4 @@ converted.
 
 **Second try.** Intervals in arrays, structs and maps came back or were refused, from the coordinator and from
 workers. DuckDB reads a duration as a count. No type of Parquet is an interval to both it and pyarrow, and
-`docs/lake.md` says so.
+`docs/time.md` says so.

@@ -7,7 +7,7 @@
 **Cause.** After 0.75 s of silence the scheduler treated a worker as dead. It cancelled its attempts and all readers of its outputs, and had the outputs deleted.
 So a slice longer than the gap never ended, and each stall undid the worker's whole share. A stall of over 2 s also failed the reads, which excluded the holder.
 
-**Fix.** Suspicion starts work, and only certainty destroys it. [The manual](../../docs/failures.md#a-worker-that-is-late) has the rules, and
+**Fix.** Suspicion starts work, and only certainty destroys it. [`late_holders.rs`](../../crates/scheduler/src/execution/late_holders.rs) has the rules, and
 [the design](../recovery-by-cost.md#what-was-built) the choices and the wrong turns. Workers that are called slow or cut off take the same path.
 
 **Cost.** If the worker never comes back, a reader that had worked for a time waits as long again before it is made anew. After a false alarm, that query

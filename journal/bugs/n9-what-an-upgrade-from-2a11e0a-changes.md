@@ -9,4 +9,4 @@ safe guess. Its samples depended on the names of files, which each merge changed
 
 **Not chosen.** To read the declaration from the history of queries. That is pruned, is not replicated, and does not give the types of a `CREATE TABLE AS`. To guess the other way would round every plain `numeric`.
 
-**Tests.** `test_n9_…` in `tests/upgrades/test_versions.py`. One is expected to fail. One shows that the two columns were stored with the same bytes, and one that a cast mends it. Both changes are among [the steps of that upgrade](../../docs/running.md).
+**Tests.** `test_n9_…` in `tests/upgrades/test_versions.py`. One is expected to fail. One shows that the two columns were stored with the same bytes, and one that a cast mends it. Both changes are among [the steps of that upgrade](../../docs/upgrading.md).

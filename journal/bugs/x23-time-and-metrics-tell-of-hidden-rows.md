@@ -12,7 +12,7 @@ which query that is from the first byte of its program.
 
 **Cost.** Those metrics no longer show all that analysts do. An administrator finds the rest in `system.queries`.
 
-**The time stays,** as a limit in [the docs](../../docs/logins.md#limits). Each such query would have to take as long as it could for any
+**The time stays,** as a limit in [the docs](../../docs/row-security.md#what-is-not-hidden). Each such query would have to take as long as it could for any
 contents of the hidden tables, whose size has no bound. Memory, running tasks and busy seconds tell no more than the time does.
 
 **Second try,** by a tester. It held. The reader of a hiding view got no row of `system.query_steps`, `query_stages` or `query_workers`, where an administrator got some. Its `EXPLAIN ANALYZE` had no profile, and
