@@ -39,7 +39,7 @@ LIKELY: dict[tuple[str, ...], list[str]] = {
     ("tests/sql/",): ["test_sql.py", "test_expressions.py", "test_*num*.py", "test_time.py"],
     ("benchmarks/",): ["test_benchmark.py", "test_comparison.py", "test_suites.py"],
     ("python/", "deploy/"): ["test_packages.py"],
-    ("docs/", "README.md"): ["test_tutorial.py"],
+    ("docs/", "README.md"): ["test_tutorial.py", "test_manual.py", "lake/test_manual_examples.py"],
     ("journal/", "CHANGELOG.md", "CONTRIBUTING.md", "tests/README.md"): [],
 }
 
