@@ -163,6 +163,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Whose script does the console's editor show?](console-editor.md) | Only its author's. |
 | [What does the history say of a write?](history-of-writes.md) | The rows that it wrote, and whether it was rolled back. |
 | [How does the console get into the program?](console-build.md) | By a build script, in a crate of its own. |
+| [Can a newcomer work from the manual alone?](a-newcomers-trial.md) | A model finished ten tasks, four of them with no detour. It found two bugs in messages. |
 | [Which SQL and tools do analysts bring?](borrowed-sql.md) | What was added, and what was left out. |
 | [How are Delta, JSON lines and equality deletes read?](delta-and-json.md) | By our own scan, and why not by their libraries. |
 
