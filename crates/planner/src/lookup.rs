@@ -65,6 +65,15 @@ struct Scanned {
     leading: Option<Keys>,
 }
 
+/// One round's task.
+#[derive(Clone, Debug)]
+pub(crate) struct PlannedLookup {
+    fragment: Fragment,
+    /// What each part scans.
+    scans: Vec<TableRows>,
+    is_repeatable: bool,
+}
+
 struct Builder<'a> {
     planner: &'a mut Planner,
     is_forced: bool,
@@ -84,7 +93,7 @@ impl Planner {
 
     /// Of a planner that has not started: whether it will begin with one task.
     pub fn would_look_up(&self) -> bool {
-        self.result_to_look_up().is_some() && self.clone().launch_lookup(BTreeMap::new())
+        self.first_lookup.is_some()
     }
 
     fn is_lookup_forced(&self) -> bool {
@@ -102,9 +111,12 @@ impl Planner {
         Some((result, result.input.as_ref().filter(is_wanted)?))
     }
 
-    /// Says whether it has launched the query as one task.
-    pub(crate) fn launch_lookup(&mut self, known_keys: BTreeMap<ExchangeId, Vec<Span>>) -> bool {
-        let Some((result, plan)) = self.result_to_look_up() else { return false };
+    /// `None` unless the query can run as one task.
+    pub(crate) fn plan_lookup(
+        &mut self,
+        known_keys: BTreeMap<ExchangeId, Vec<Span>>,
+    ) -> Option<Box<PlannedLookup>> {
+        let (result, plan) = self.result_to_look_up()?;
         let (exchange, columns, plan) = (result.exchange, result.columns.clone(), plan.clone());
         let (is_forced, (parts, scans, next_filter)) =
             (self.is_lookup_forced(), Default::default());
@@ -117,20 +129,27 @@ impl Planner {
             is_repeatable: true,
             next_filter,
         };
-        if builder.part(plan, columns.clone(), Vec::new()).is_none() {
-            return false;
-        }
-        let Builder { parts, mut scans, is_repeatable, .. } = builder;
-        let usual = TIME_A_PART * parts.len() as u32;
-        let nothing = Origin::Sealed { parts: Vec::new(), columns: Vec::new() };
-        let nothing = Source { origin: nothing, stage: None, fan_out: None };
-        let mut whole = Pipeline::new(&nothing, &Columns::new(), &self.estimates);
-        (whole.cut, whole.repeatable) = (Cut::Whole, is_repeatable);
+        builder.part(plan, columns.clone(), Vec::new())?;
+        let Builder { parts, scans, is_repeatable, .. } = builder;
         let lookup = Box::new(Lookup { parts, limits: Some(LIMITS) });
         let fragment = Fragment {
             source: pivotwell_protocol::Source::Lookup(lookup),
-            ..whole.fragment(sink(exchange, columns, Layout::Result))
+            ..self.one_task(is_repeatable).fragment(sink(exchange, columns, Layout::Result))
         };
+        Some(Box::new(PlannedLookup { fragment, scans, is_repeatable }))
+    }
+
+    fn one_task(&self, repeatable: bool) -> Pipeline {
+        let nothing = Origin::Sealed { parts: Vec::new(), columns: Vec::new() };
+        let nothing = Source { origin: nothing, stage: None, fan_out: None };
+        let mut whole = Pipeline::new(&nothing, &Columns::new(), &self.estimates);
+        (whole.cut, whole.repeatable) = (Cut::Whole, repeatable);
+        whole
+    }
+
+    pub(crate) fn launch_lookup(&mut self, lookup: PlannedLookup) {
+        let PlannedLookup { fragment, mut scans, is_repeatable } = lookup;
+        let (whole, usual) = (self.one_task(is_repeatable), TIME_A_PART * scans.len() as u32);
         let first = scans.remove(0);
         self.launch(&whole, fragment, vec![Portion::of_positions(first.positions().clone())], None);
         if let Some(Command::Launch(stage)) = self.commands.last_mut() {
@@ -138,7 +157,6 @@ impl Planner {
             stage.scan = Some(crate::StageScan::of_lookup(&first, scans));
             (stage.usual, stage.owns_source) = (usual, false);
         }
-        true
     }
 
     /// The lookup's one slice is the whole result.
@@ -161,7 +179,8 @@ impl Planner {
         let Some(mut known_keys) = self.stop_lookup() else { return Vec::new() };
         known_keys.extend(wanted.iter().cloned());
         self.begin_event();
-        let is_launched = self.stages.len() <= MOST_PARTS && self.launch_lookup(known_keys);
+        let next = (self.stages.len() <= MOST_PARTS).then(|| self.plan_lookup(known_keys));
+        let is_launched = next.flatten().map(|it| self.launch_lookup(*it)).is_some();
         let mut commands = self.answer();
         if !is_launched {
             commands.extend(self.start());

@@ -15,6 +15,7 @@ use crate::cost::{Capacity, Costs};
 use crate::double_counting::Sums;
 use crate::estimates::Estimates;
 use crate::legality;
+use crate::lookup::PlannedLookup;
 use crate::plan::{Columns, Filling, History, Join, Plan};
 use crate::query::Query;
 use crate::slicing::{Cutter, Portion};
@@ -75,6 +76,8 @@ pub struct Planner {
     pub(crate) audit: Option<usize>,
     /// The plans of version 1, in case the query has to start over.
     first_plans: Vec<Plan>,
+    /// Until the start. It is planned with them, which spares the scheduling thread.
+    pub(crate) first_lookup: Option<Box<PlannedLookup>>,
     pub(crate) output: Vec<ColumnId>,
     pub(crate) result: ExchangeId,
     pub(crate) version: PlanVersion,
@@ -143,6 +146,7 @@ impl Planner {
             plans,
             audit: None,
             first_plans: Vec::new(),
+            first_lookup: None,
             output: query.output,
             result: ExchangeId::default(),
             version: PlanVersion(1),
@@ -175,6 +179,7 @@ impl Planner {
         }
         planner.add_audits(query.audits);
         planner.make_first_plan();
+        planner.first_lookup = planner.plan_lookup(BTreeMap::new());
         planner
     }
 
@@ -331,7 +336,8 @@ impl Planner {
             return vec![Command::Fail(Error::internal("a table's files were never attached"))];
         }
         self.begin_event();
-        if self.stages.is_empty() && self.launch_lookup(BTreeMap::new()) {
+        if let Some(lookup) = self.first_lookup.take() {
+            self.launch_lookup(*lookup);
             return self.answer();
         }
         self.is_starting = true;

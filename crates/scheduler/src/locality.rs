@@ -30,6 +30,8 @@ use crate::workers::{Worker, Workers};
 pub const LOOKAHEAD: usize = 64;
 /// The holders of so many of its files tell where a slice lies.
 const FILES_ASKED: u64 = 3;
+/// So many holders are simply all asked, each time.
+const FEW_HOLDERS: usize = 8;
 /// No slice is taken to need less than so many seconds.
 const LEAST_PACE: f64 = 1e-4;
 
@@ -271,6 +273,11 @@ impl Locality {
             false => whole.map_or(0.0, |it| it.size.0 as f64 / it.rows.0.max(1) as f64),
         };
         a_row * stage.slices[slice].positions.len() as f64
+    }
+
+    /// Each disk that has a waiting slice, if the whole stage lies on a few.
+    pub fn few_disks(&self) -> Option<impl Iterator<Item = DiskId>> {
+        (1..=FEW_HOLDERS).contains(&self.holders.len()).then(|| self.disks_wanted())
     }
 
     /// Each disk that has a waiting slice.

@@ -598,6 +598,9 @@ impl Scheduler {
             && !self.is_out_of_effort()
             && let Some(Reverse(own)) = order.pop()
         {
+            if self.wanting.has_only_full_holders(own.1, &self.workers, self.now) {
+                continue;
+            }
             let gives_way = |query| self.shares.rank(query, slots) > own;
             let considered = || self.workers.by_load().take(WORKERS_CONSIDERED).map(|(_, it)| it);
             let length = self.shares.length(own.1, slots);
@@ -623,17 +626,23 @@ impl Scheduler {
             if !has_room(0) {
                 offers = offers.min(MOST_OFFERS);
             }
-            let mut effort = self.effort;
+            let (mut effort, mut full) = (self.effort, None);
             self.with_query(own.1, actions, |execution, cx| {
                 while effort < EFFORT_A_STEP && execution.wants_slots() {
                     let placing = execution.place_one(cx);
                     let is_any_idle = cx.workers.by_load().next().is_some_and(|it| it.1.is_idle());
                     offers = offers.saturating_sub(placing.offers(is_any_idle));
+                    if placing == Placing::NoHolder {
+                        full = execution.few_holders(cx.workers);
+                    }
                     let Some(spent) = placing.effort() else { break };
                     effort += spent;
                 }
             });
             self.effort = effort;
+            if let Some(full) = full {
+                self.wanting.await_holders(own.1, full, self.now);
+            }
         }
     }
 

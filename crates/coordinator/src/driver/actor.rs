@@ -332,7 +332,8 @@ impl Actor {
                         let change = QueryChange::Warned(warnings);
                         self.driver.catalog.record(client.owned.term, change, drop);
                     }
-                    let ended = self.driver.profile_cache.add(query, epoch, planner, trace);
+                    let (ended, _evicted) =
+                        self.driver.profile_cache.add(query, epoch, planner, trace);
                     client.owned.final_totals.get_or_init(|| totals);
                     *client.owned.published.totals.lock() = None;
                     // It may have been ended for others, whom it must not keep waiting for its reader.
@@ -342,7 +343,8 @@ impl Actor {
                         let (driver, owned) = (self.driver.clone(), client.owned.clone());
                         self.runtime.spawn_blocking(move || driver.fail(&owned, error));
                     }
-                    client.deliver(Delivery::End { outcome, totals: totals.into(), ended });
+                    let totals = totals.into();
+                    client.deliver(Delivery::End { outcome, totals, ended, _evicted });
                 }
             }
         }

@@ -78,13 +78,14 @@ impl ProfileCache {
         Self { epoch: Instant::now(), unsaved: Mutex::default() }
     }
 
+    /// Returns also the one that has made room, which is slow to free.
     pub fn add(
         &self,
         query: QueryId,
         epoch: Option<u32>,
         planner: Arc<Planner>,
         trace: Box<Trace>,
-    ) -> Arc<Ended> {
+    ) -> (Arc<Ended>, Option<Arc<Ended>>) {
         let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed(), epoch });
         let mut unsaved = self.unsaved.lock();
         let is_notable = ended.trace.age(ended.at) >= NOTABLE || ended.trace.has_faults();
@@ -93,15 +94,12 @@ impl ProfileCache {
         } else if unsaved.notable.len() < MAX_UNSAVED {
             unsaved.notable.push(query);
         } else {
-            return ended;
+            return (ended, None);
         }
         unsaved.all.insert(query, ended.clone());
-        if unsaved.routine.len() > MAX_UNSAVED_ROUTINE
-            && let Some(oldest) = unsaved.routine.pop_front()
-        {
-            unsaved.all.remove(&oldest);
-        }
-        ended
+        let is_full = unsaved.routine.len() > MAX_UNSAVED_ROUTINE;
+        let oldest = unsaved.routine.pop_front_if(|_| is_full);
+        (ended, oldest.and_then(|it| unsaved.all.remove(&it)))
     }
 }
 

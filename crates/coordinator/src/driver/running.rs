@@ -29,17 +29,15 @@ use crate::spool::Collected;
 
 pub enum Delivery {
     /// `through` is how many rows of the answer there are up to its end.
-    Slice {
-        slice: Option<Collected>,
-        through: Rows,
-        checkpoint: Checkpoint,
-    },
+    Slice { slice: Option<Collected>, through: Rows, checkpoint: Checkpoint },
     /// Of a write: the slices so far are void.
     Retraction,
     End {
         outcome: Result<()>,
         totals: Box<Totals>,
         ended: Arc<Ended>,
+        /// An older query's, to be freed by the reader's thread and not by the scheduler's.
+        _evicted: Option<Arc<Ended>>,
     },
 }
 
@@ -269,7 +267,7 @@ impl RunningQuery {
                         .extend(self.owned.recoverable.then_some((through.0, checkpoint)));
                 }
                 Some(Delivery::Retraction) => self.retracted = true,
-                Some(Delivery::End { outcome, totals, ended }) => {
+                Some(Delivery::End { outcome, totals, ended, .. }) => {
                     self.last = Some((*totals, ended));
                     let listed_at = (self.owned.term.epoch == 0).then_some(self.owned.began);
                     let excused = |error| self.driver.file_locations.excuse(error, listed_at);

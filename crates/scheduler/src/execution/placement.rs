@@ -20,7 +20,7 @@ use crate::poison::Allowed;
 use crate::scan_task::ScanTask;
 use crate::serve_credit::Loan;
 use crate::shares::Length;
-use crate::workers::Worker;
+use crate::workers::{Worker, Workers};
 
 /// How many of the least loaded workers to look at for tasks that would give way.
 pub const WORKERS_CONSIDERED: usize = 16;
@@ -149,6 +149,14 @@ impl QueryExecution {
             && entry.waiting.first().is_some_and(|&first| {
                 entry.slices[first].places.is_none() && !self.releases.admits(first)
             })
+    }
+
+    /// If all its waiting slices are for a few holders: those, each with the number of its tasks.
+    pub fn few_holders(&self, workers: &Workers) -> Option<Vec<(WorkerId, usize)>> {
+        let wanting = self.ledger.wanting();
+        let entry = self.ledger.stage(*wanting.first().filter(|_| wanting.len() == 1)?);
+        let disks = entry.locality.few_disks().filter(|_| entry.stage.uncut() == 0)?;
+        disks.map(|disk| workers.with_disk(disk).map(|(id, it)| (id, it.running.len()))).collect()
     }
 
     /// Starts one attempt if it can, or cuts slices toward one.

@@ -126,11 +126,15 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
             let is_able = !locality.holders[holder].held.is_empty() && has_room(worker);
             is_able.then(|| self.next_for(holder))?
         };
-        let found = match cx.workers.count() <= LOOKAHEAD {
-            true => cx.workers.by_load().find_map(|(id, it)| Some((slice_for(id, it)?, id))),
-            false => {
-                locality.candidates.borrow_mut().search(cx, locality.disks_wanted(), slice_for)
+        let offer = |(id, it)| Some((slice_for(id, it)?, id));
+        let found = match locality.few_disks() {
+            Some(disks) => {
+                let mut few = Vec::from_iter(disks.filter_map(|it| cx.workers.with_disk(it)));
+                few.sort_by_key(|&(id, it)| (it.load(), id));
+                few.into_iter().find_map(offer)
             }
+            None if cx.workers.count() <= LOOKAHEAD => cx.workers.by_load().find_map(offer),
+            None => locality.candidates.borrow_mut().search(cx, locality.disks_wanted(), slice_for),
         };
         if let Some((slice, holder)) = found {
             return Some(Choice::Run(slice, holder));
