@@ -14,7 +14,7 @@ from benchmarks.load.mix import Mix, Query
 from benchmarks.load.traffic import Outcome, Traffic, poisson
 from benchmarks.load.yardstick import Yardstick
 from benchmarks.results import FLOOR_SECONDS
-from benchmarks.scale import steps
+from benchmarks.scale import slowest, steps
 from benchmarks.scale.clients import PROCESSES, send_from_processes
 from benchmarks.scale.trial import Trial, in_any_order
 from harness.answers import Expected
@@ -112,6 +112,7 @@ def _arrivals(trial: Trial, rate: float) -> None:
     queries, yardstick = times_alone(trial)
     steps.mislead(trial)
     send = functools.partial(_at_a_rate, queries, rate, trial.seconds)
+    first_query = trial.last_query() + 1
     outcomes, figures = send_from_processes(trial, send, yardstick, {it.user for it in queries})
 
     def slowdowns(outcomes: list[Outcome]) -> dict[int, float]:
@@ -126,6 +127,7 @@ def _arrivals(trial: Trial, rate: float) -> None:
         their_slowdown=slowdowns(short),
         **figures,
     )
+    slowest.save_trace(trial, first_query, outcomes, yardstick)
 
 
 def peak_hour(trial: Trial) -> None:
