@@ -47,15 +47,17 @@ impl Fleet {
     }
 
     pub fn open(&self, id: QueryId, program: &[u8]) -> Result<Arc<PretendedQuery>> {
-        let mut queries = self.queries.lock();
-        if let Some(query) = queries.get(&id).and_then(Weak::upgrade) {
+        if let Some(query) = self.queries.lock().get(&id).and_then(Weak::upgrade) {
             return Ok(query);
         }
+        // Not under the lock, or a thousand workers would take their lookups one after another.
         let program = Program::decode(program, &self.state)?;
         let query = Arc::new(PretendedQuery::new(program, self.tables.clone()));
+        let mut queries = self.queries.lock();
         queries.retain(|_, query| query.strong_count() > 0);
-        queries.insert(id, Arc::downgrade(&query));
-        Ok(query)
+        let first = queries.get(&id).and_then(Weak::upgrade).unwrap_or(query);
+        queries.insert(id, Arc::downgrade(&first));
+        Ok(first)
     }
 
     /// The coordinator really fetches and decodes a result. So this makes one real row of zeros, or the
