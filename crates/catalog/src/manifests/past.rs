@@ -243,10 +243,13 @@ fn files_of_version(
         if has_left || entry.added > seen {
             continue;
         }
-        let deleted = match entry.added <= revision {
-            true => entry.deleted_positions()? - later.deleted.get(&id).unwrap_or(&RowSet::new()),
-            false => rows_read_elsewhere(&entry, later.first_row.unwrap_or(0), &numbers_taken),
-        };
+        // Of a later file, these are the rows that were deleted while a compaction copied them. If they were
+        // still there at `revision`, their earlier file is retained.
+        let mut deleted =
+            entry.deleted_positions()? - later.deleted.get(&id).unwrap_or(&RowSet::new());
+        if entry.added > revision {
+            deleted |= rows_read_elsewhere(&entry, later.first_row.unwrap_or(0), &numbers_taken);
+        }
         for run in entry.record.row_numbers.runs() {
             numbers_taken
                 .insert_range(run.start..run.end.min(later.first_row.unwrap_or(0)).max(run.start));

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use chrono::Utc;
 use pivotwell_snapshot::RowSet;
 use rand::prelude::*;
 
 use super::*;
 use crate::Table;
+use crate::manifests::row_numbers::pass_on_numbers;
 
 struct Model {
     catalog: Catalog,
@@ -59,6 +61,9 @@ impl Model {
             let change = merge_of(&self.catalog, &self.table, some);
             let Change::Merge { merged, .. } = &change else { unreachable!() };
             let files = self.write(&self.scan(merged.files()).iter().map(|it| it.1).collect_vec());
+            let mut files = files.into_iter().map(Arc::new).collect_vec();
+            pass_on_numbers(merged.files(), &mut files);
+            let files = files.into_iter().map(Arc::unwrap_or_clone).collect();
             return Pending { change, files, deleted: vec![], added: vec![] };
         }
         let (positions, deleted): (RowSet, Vec<u64>) =
@@ -103,10 +108,11 @@ impl Model {
 fn a_delete_fails_only_for_a_deleted_row_and_compaction_revives_none() {
     on_each_backend(|location| {
         let (catalog, table) = with_table(location);
+        catalog.manifest_store().set_default_retention(std::time::Duration::from_secs(3600));
         let contents = [(1, Vec::from_iter(0..10)), (2, Vec::from_iter(10..20))].into();
         let (live, dice) = ((0..20).collect(), StdRng::seed_from_u64(1));
         let mut model = Model { catalog, table, contents, live, compacted: BTreeSet::new(), dice };
-        let (mut pending, mut versions) = (Vec::new(), Vec::new());
+        let (mut pending, mut versions, mut past) = (Vec::new(), Vec::new(), Vec::new());
         for step in 1..400 {
             pending.push(model.begin(step));
             if pending.len() > 4 {
@@ -116,6 +122,7 @@ fn a_delete_fails_only_for_a_deleted_row_and_compaction_revives_none() {
             let names = model.scan(&model.manifest().files).into_iter().map(|it| it.1);
             assert_eq!(names.sorted().collect_vec(), Vec::from_iter(model.live.clone()));
             versions.push(model.manifest());
+            past.push((Utc::now(), Vec::from_iter(model.live.clone())));
         }
         let other = Catalog::open(location).unwrap();
         let (store, latest) = (other.manifest_store(), other.manifests().unwrap());
@@ -123,6 +130,10 @@ fn a_delete_fails_only_for_a_deleted_row_and_compaction_revives_none() {
             let table = model.table.id;
             let files = store.files_as_of(table, &latest.tables[&table], then.changed).unwrap();
             assert_eq!(files.summary(), then.files.summary());
+        }
+        for (time, live) in past.into_iter().step_by(4) {
+            let (files, _) = other.past_files(model.table.id, &latest, time).unwrap().unwrap();
+            assert_eq!(model.scan(&files).into_iter().map(|it| it.1).sorted().collect_vec(), live);
         }
     });
 }
