@@ -159,3 +159,31 @@ def test_alterations_fail_no_insert_of_a_feed_and_lose_no_value(cluster, db, key
         assert [it.result() for it in feeds]
     wait_until(lambda: of_table(db, "files") < 24, "compactions")
     assert rows(db) == [(number, 2 * number, "c20") for number in range(next(numbers))]
+
+
+def test_an_insert_that_returns_rows_is_planned_for_one_set_of_columns(cluster, db):
+    schema = db.execute("SELECT current_schema()").fetchone()[0]
+    db.execute("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, twice INT)")
+    stop, numbers = threading.Event(), itertools.count()
+
+    def feed(client: int) -> None:
+        insert = (
+            f"INSERT INTO {schema}.t VALUES ({{}}, {{}}) ON CONFLICT DO NOTHING RETURNING twice"
+        )
+        with cluster.connect(cluster.coordinators[client % 2]) as connection:
+            while not stop.is_set():
+                number = next(numbers)
+                assert connection.execute(insert.format(number, 2 * number)).fetchall() == [
+                    (2 * number,)
+                ]
+
+    with ThreadPoolExecutor() as threads:
+        feeds = [threads.submit(feed, client) for client in range(4)]
+        try:
+            for _ in range(40):
+                db.execute("ALTER TABLE t ADD extra INT DEFAULT 7")
+                db.execute("ALTER TABLE t DROP extra")
+        finally:
+            stop.set()
+        assert [it.result() for it in feeds]
+    assert rows(db) == [(number, 2 * number) for number in range(next(numbers))]

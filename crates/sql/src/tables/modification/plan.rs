@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::{Column, Result, ScalarValue, internal_err, not_impl_err};
-use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::datasource::{TableProvider, provider_as_source, source_as_provider};
 use datafusion::logical_expr::{
     Case, Expr, Filter, LogicalPlan, LogicalPlanBuilder, SubqueryAlias, TableScan, ident, lit,
 };
@@ -147,17 +147,21 @@ impl Modification {
         self.actions.iter().any(|action| action.rows == Match::OnlyTarget)
     }
 
+    /// The query was bound after the target was looked up, and an `ALTER TABLE` may have come between.
+    fn as_target<'a>(&self, bound: &'a dyn TableProvider) -> Result<&'a PinnedTable> {
+        let table = &self.target.table;
+        bound
+            .downcast_ref::<PinnedTable>()
+            .filter(|it| it.table().version() == table.version())
+            .ok_or_else(|| raise(pivotwell_catalog::conflict(&table.definition.name)))
+    }
+
     /// `rows`, with the [`OLD`] values of its first table, and then their [`POSITION`].
     pub(super) fn with_old_rows(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
         widen_first_table(rows, &mut |scan| {
-            let pinned = source_as_provider(&scan.source)?;
-            let table = &self.target.table;
-            let pinned = pinned
-                .downcast_ref::<PinnedTable>()
-                .filter(|it| it.table().version() == table.version());
-            let pinned =
-                pinned.ok_or_else(|| raise(pivotwell_catalog::conflict(&table.definition.name)))?;
-            let source = provider_as_source(Arc::new(pinned.with_positions(POSITION)?));
+            let provider = source_as_provider(&scan.source)?;
+            let source = self.as_target(&*provider)?.with_positions(POSITION)?;
+            let source = provider_as_source(Arc::new(source));
             let visible = columns(&scan.projected_schema);
             let old = scan.projected_schema.iter().enumerate().map(|(at, column)| {
                 match type_as_written(column.1.data_type()) == *column.1.data_type() {
@@ -177,6 +181,7 @@ impl Modification {
     fn with_proposed(&self, rows: LogicalPlan, proposed: LogicalPlan) -> Result<LogicalPlan> {
         let values = columns(proposed.schema());
         widen_first_table(rows, &mut |scan| {
+            self.as_target(&*source_as_provider(&scan.source)?)?;
             let names = scan.projected_schema.columns();
             let visible = values.iter().zip(&names).map(|(value, name)| named(value.clone(), name));
             let hidden = values.iter().enumerate().map(|(at, it)| {

@@ -84,7 +84,7 @@ impl RemoteTables {
         let stored = self.table_to_change(name, who, &privileges)?;
         let mut target = Insertion::new(stored.clone(), &[])?;
         let (table, schema) = (&stored.0, &stored.0.definition.schema);
-        if proposed.as_ref().is_some_and(|(insertion, _)| insertion.table.id != table.id) {
+        if proposed.as_ref().is_some_and(|it| it.0.table.version() != table.version()) {
             return Err(pivotwell_catalog::conflict(&table.definition.name));
         }
         if conflict.is_named {
