@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
+use std::sync::Arc;
 
 use pivotwell_protocol::{
     self as protocol, Adaptation, BroadcastId, Bytes, ColumnId, Counts, Error, ExchangeId,
@@ -75,7 +76,7 @@ pub struct Planner {
     /// The position of the [audit](crate::audit) among them.
     pub(crate) audit: Option<usize>,
     /// The plans of version 1, in case the query has to start over.
-    first_plans: Vec<Plan>,
+    first_plans: Arc<[Plan]>,
     /// Until the start. It is planned with them, which spares the scheduling thread.
     pub(crate) first_lookup: Option<Box<PlannedLookup>>,
     pub(crate) output: Vec<ColumnId>,
@@ -145,7 +146,7 @@ impl Planner {
             estimates,
             plans,
             audit: None,
-            first_plans: Vec::new(),
+            first_plans: Arc::default(),
             first_lookup: None,
             output: query.output,
             result: ExchangeId::default(),
@@ -198,8 +199,8 @@ impl Planner {
         }
         self.plans = plans;
         self.plan_later_rounds();
-        self.first_plans = take(&mut self.plans);
-        self.begin(self.first_plans.clone());
+        self.first_plans = take(&mut self.plans).into();
+        self.begin(self.first_plans.to_vec());
         self.considered = self.join_estimates();
     }
 
@@ -301,8 +302,13 @@ impl Planner {
 
     /// Only chaos has it pause again.
     pub fn go_on_to_the_end(&mut self) -> Vec<Command> {
+        let calls =
+            self.chaos.as_ref().map_or(usize::MAX, |it| it.calls_a_pause(self.stages.len()));
         let mut commands = self.go_on();
-        while self.is_paused && !self.pauses_at_random() {
+        for _ in 1..calls {
+            if !self.is_paused {
+                break;
+            }
             commands.extend(self.go_on());
         }
         commands
@@ -316,7 +322,7 @@ impl Planner {
         let is_review_due = self.surprise.is_some() || self.owes_review();
         self.costs.slots() >= MANY_SLOTS && self.stages.len() <= MOST_STAGES_COPIED
             || is_review_due && self.plans.iter().flat_map(Plan::joins).count() >= MANY_JOINS
-            || self.pauses_at_random()
+            || self.chaos.as_ref().is_some_and(|it| it.pauses_early(self.stages.len()))
     }
 
     /// The steps that the last call has taken, each of about 100 ns.
@@ -576,7 +582,7 @@ impl Planner {
             self.record_start_over(void);
         }
         self.allowance.forget_swaps();
-        self.begin(self.first_plans.clone());
+        self.begin(self.first_plans.to_vec());
         self.considered = self.join_estimates();
         self.surprise = self.greatest_surprise.clone();
         if let Some(Surprise { trigger, .. }) = &mut self.surprise {

@@ -7,6 +7,7 @@ mod draw;
 mod shape;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use pivotwell_protocol::profile::{PlanGraph, Progress};
 use pivotwell_protocol::{
@@ -34,8 +35,8 @@ pub struct Versions {
 struct Version {
     first: PlanVersion,
     last: PlanVersion,
-    /// The shared subplans, and last the result's.
-    plans: Vec<Shape>,
+    /// The shared subplans, and last the result's. Each copy of the planner takes all versions along.
+    plans: Arc<[Shape]>,
     /// How many stages had been launched, and which of those were still running.
     stages: usize,
     running: Vec<StageId>,
@@ -58,7 +59,7 @@ impl Versions {
         self.kept.push(Version {
             first: replaced.map_or(PlanVersion(known.0 + 1), |replaced| replaced.first),
             last: planner.version,
-            plans: Shape::of_plans(planner),
+            plans: Shape::of_plans(planner).into(),
             stages: planner.stages.len(),
             running: planner.running().map(|(id, _)| id).collect(),
         });

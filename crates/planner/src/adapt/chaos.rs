@@ -21,6 +21,8 @@ use crate::relay::Forced;
 use crate::slicing::CutLimits;
 
 const REASON: &str = "pivot_chaos chose this moment";
+/// Each pause copies all of a query's stages. With more than so many, pauses are rarer in proportion.
+const STAGES_A_CALL: usize = 48;
 
 #[derive(Clone, Debug)]
 pub struct Chaos {
@@ -115,6 +117,16 @@ impl Chaos {
     /// Whether the planner has no fuel, so that other events come between all parts of its work.
     pub fn pauses(&self) -> bool {
         self.draws(Question::Pauses, 0, 0.25)
+    }
+
+    /// How many calls another thread makes before it hands the planner back.
+    pub fn calls_a_pause(&self, stages: usize) -> usize {
+        if self.pauses() { 1 + stages / STAGES_A_CALL } else { usize::MAX }
+    }
+
+    /// Whether the planner also pauses before it plans.
+    pub fn pauses_early(&self, stages: usize) -> bool {
+        self.pauses() && stages.is_multiple_of(self.calls_a_pause(stages))
     }
 
     /// Perhaps has a stage read through relays that would not pay.

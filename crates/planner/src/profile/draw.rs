@@ -80,7 +80,7 @@ impl<'a> Drawing<'a> {
 
     pub fn graph(&mut self, version: &Version) -> PlanGraph {
         self.shared.clear();
-        for plan in &version.plans {
+        for plan in version.plans.iter() {
             let relation = self.relation(plan, None);
             self.shared.push(relation);
         }
