@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::Error;
+use pivotwell_protocol::{Error, SqlState, Wear};
 
 use super::QueryExecution;
 use super::recovery::MAX_FAILURES;
@@ -30,6 +30,23 @@ impl QueryExecution {
         for (worker, _) in others {
             self.exclusions.exclude(cx, worker);
         }
+    }
+
+    /// Puts off a task that lacked the memory which lost threads hold, if a fresh worker is on its way.
+    /// That can take longer than all of a task's tries.
+    pub(super) fn awaits_a_restart(
+        &mut self,
+        cx: &Context<'_>,
+        attempt: &Attempt,
+        error: &Error,
+    ) -> bool {
+        let waits = error.state == SqlState::OUT_OF_MEMORY
+            && cx.workers.get(attempt.worker).is_some_and(|it| it.wear == Wear::Heavy)
+            && cx.workers.is_one_restarting(cx.now);
+        if waits {
+            self.ledger.back_off(attempt.stage, cx.now + TIME_BETWEEN_TRIES);
+        }
+        waits
     }
 
     /// Goes on without that worker, if there is another.

@@ -135,6 +135,9 @@ impl QueryExecution {
         };
         // A failure that rules out one more worker is that worker's, however many of them there are.
         if self.exclusions.has_excluded_all() || self.exclusions.count() == excluded_before {
+            if self.awaits_a_restart(cx, &attempt, &error) {
+                return;
+            }
             let most = if is_fault { MAX_FAILURES_BY_FAULTS } else { MAX_FAILURES };
             self.count_failure(cx, &attempt, error, most);
         }
