@@ -26,6 +26,9 @@ _RELEASE = ["--release", "--locked", "--workspace"]
 _PYTHON = "scripts/python"
 _NO_TESTS_CHOSEN = 5
 _SECONDS_FOR_LIKELY_TESTS = 90
+_SECONDS_OF_A_WARM_BUILD = 10
+#: Otherwise each of pytest's processes rewrites all assertions, which takes it 10 s.
+_KEEP_BYTECODE = {"PYTHONDONTWRITEBYTECODE": ""}
 
 
 def side_by_side(*jobs: Callable[[], object]) -> None:
@@ -43,7 +46,7 @@ def pytest(steps: Steps, name: str, arguments: list[str], environment: dict[str,
     """Returns whether any test was chosen."""
     command = [_PYTHON, "-m", "pytest", "--quiet", "--durations", "10", *arguments]
     # Pytest cuts the line that names a failure to the width of the terminal.
-    environment = environment | {"PYTHONUNBUFFERED": "1", "COLUMNS": "200"}
+    environment = environment | _KEEP_BYTECODE | {"PYTHONUNBUFFERED": "1", "COLUMNS": "200"}
     code = steps.run(name, command, ROOT, environment, lambda _: True, (0, _NO_TESTS_CHOSEN))
     return code != _NO_TESTS_CHOSEN
 
@@ -133,6 +136,9 @@ class WholeRun:
 
     def _python(self) -> None:
         self._steps.run("data and tools", [_PYTHON, "-m", "tests.prepare"], ROOT, self._environment)
+        if self._runs_tests and not self._linked_or_failed.wait(_SECONDS_OF_A_WARM_BUILD):
+            collect = [_PYTHON, "-m", "pytest", "--collect-only", "--quiet", "--quiet"]
+            self._steps.run("tests' bytecode", collect, ROOT, self._environment | _KEEP_BYTECODE)
         self._linked_or_failed.wait()
         if self._runs_tests and self._has_program:
             self._pytest("Python tests", PROCESSES, "not alone and not long")
