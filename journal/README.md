@@ -183,6 +183,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How fast are we after narrow rows?](speed-after-narrow-rows.md) | 1.0 to 1.8 times the faster peer's time. One query has doubled. |
 | [Why was the build slow?](build-time.md) | Tree walks and async entry points were compiled again for each use. |
 | [Why did the suite take 40 minutes?](suite-time.md) | Cold builds, idle clusters and half the cores. With a warm cache it should now take 14. |
+| [Why did tests fail by chance?](failures-by-chance.md) | Three races of the product, copies of the planner, and scenes that met their case about three times a run. |
 | [Why did Ballista go?](without-ballista.md) | It supplied only an abort handle. |
 | What did the checks find? | [Runs of the checker, the fuzzers and the simulator](test-runs.md), and of [the independent check](promise-check-runs.md). |
 | [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. The later ones double a lookup in some hiding views, and may cost another tenth. |
