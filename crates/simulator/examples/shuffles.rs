@@ -60,7 +60,13 @@ fn join(cluster: &mut Cluster, figures: &mut Figures, kind: Kind) {
         note(figures, format!("{}: attempts", it.reason), it.attempts as f64);
         note(figures, format!("{}: outputs", it.reason), it.outputs as f64);
     }
+    for it in profile.breakdown.stages {
+        if let Some(ends) = it.finishes.filter(|it| 2.0 * f64::from(it.workers) > workers) {
+            note(figures, format!("{} tail, from half", it.id), ends.last - ends.half);
+        }
+    }
     for it in profile.breakdown.workers {
+        note(figures, "a worker's idle seconds", it.idle_seconds);
         note(figures, "a worker's MB sent", it.bytes_sent.0 as f64 / 1e6);
         note(figures, "a worker's peers", it.peers as f64);
     }

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::journal::Entry;
 use crate::ledger::{Attempt, StageEntry};
 use crate::locality::Choice;
+use crate::stragglers::LAST_WAVE;
 use crate::workers::Worker;
 
 const RELAYS_TRIED: usize = 4;
@@ -22,6 +23,8 @@ const RELAYS_TRIED: usize = 4;
 const HOMES_OF_AN_OUTSIDER: usize = 64;
 /// A shorter slice would be begun at its home before another worker had made its calls.
 const SHORTEST_TO_MOVE: Duration = Duration::from_millis(20);
+/// Nor would a shorter one pay for connecting to another team.
+const SHORTEST_FOR_NEW_PEERS: Duration = Duration::from_millis(100);
 /// In nanoseconds. A slice that computes for longer than this on each byte is less work to send than to run.
 const SENDING_A_BYTE: f64 = 4.0;
 /// A slice that is tied to its home is raced once it has so many usual times left, and so many seconds.
@@ -69,6 +72,18 @@ impl StageEntry {
         };
         saves_work && commits > 0 && busy >= SHORTEST_TO_MOVE * commits
     }
+
+    /// All readers of a relay that left its team would have one more peer too.
+    fn is_worth_new_peers(&self) -> bool {
+        !self.stage.is_relay && self.timing.busy >= SHORTEST_FOR_NEW_PEERS * self.timing.commits
+    }
+}
+
+/// The one other team that a `member` of the team at position `own` may help. So each team has a helper in
+/// every other, and no worker has more than one more team of peers.
+fn second_team(teams: &[Vec<WorkerId>], own: usize, member: WorkerId) -> Option<&[WorkerId]> {
+    let rank = teams[own].iter().position(|&it| it == member)?;
+    Some(&teams[(own + 1 + rank.checked_rem(teams.len() - 1)?) % teams.len()])
 }
 
 impl QueryExecution {
@@ -89,8 +104,8 @@ impl QueryExecution {
             cx.workers.get(id).filter(|it| is_favoured && it.takes_work() && is_usable(id, it))
         };
         let first = entry.waiting.first().map_or(0, |&it| it);
-        let helps =
-            |id| usable(id).filter(|it| has_room(it) && entry.suits(it, first, cx.workers.slots()));
+        let suitable = |id| usable(id).filter(|it| entry.suits(it, first, cx.workers.slots()));
+        let helps = |id| suitable(id).filter(|it| has_room(it));
         let is_spare = |&id: &WorkerId| {
             cx.workers.get(id).is_some_and(Worker::is_idle)
                 && index.waiting_at(id).is_none()
@@ -103,15 +118,21 @@ impl QueryExecution {
         let is_sparse = entry.tie() == Some(Tie::None)
             && entry.slices.len() <= teams.len()
             && entry.stage.is_relay;
+        let backlog_at = |home| {
+            let waiting = index.waiting_at(home)?;
+            let slice = waiting.first().copied().filter(is_ready)?;
+            usable(home).is_some_and(|it| !has_room(it)).then_some((waiting.len(), slice))
+        };
         let take_over = |helper| {
             let any = index.team_of(helper).map_or(HOMES_OF_AN_OUTSIDER, |_| 0);
             let homes = team(helper).chain(index.homes().take(any));
-            let behind = homes.filter_map(|home| {
-                let waiting = index.waiting_at(home)?;
-                let slice = waiting.first().copied().filter(is_ready)?;
-                usable(home).is_some_and(|it| !has_room(it)).then_some((waiting.len(), slice))
+            let behind = homes.filter_map(backlog_at).max().or_else(|| {
+                let is_done = team(helper).all(|home| index.waiting_at(home).is_none());
+                let second = second_team(teams, index.team_of(helper)?, helper);
+                let second = second.filter(|_| is_done && entry.is_worth_new_peers())?;
+                second.iter().copied().filter_map(backlog_at).max()
             });
-            Some(Choice::Run(behind.max()?.1, helper))
+            Some(Choice::Run(behind?.1, helper))
         };
         let ask = |id, awaited: &mut Vec<_>| {
             let Some(waiting) = index.waiting_at(id) else {
@@ -122,8 +143,12 @@ impl QueryExecution {
                     let slice = self.first_ready(entry, waiting, awaited)?;
                     let able =
                         team(id).filter_map(|id| Some((id, usable(id).filter(|it| has_room(it))?)));
-                    let soonest = able
-                        .min_by_key(|(other, it)| (it.load().0, it.slowness.class(), *other != id));
+                    let soonest = able.min_by_key(|(other, it)| {
+                        let is_own = it.running_for_others == 0
+                            && it.running.iter().all(|task| task.0 == self.term.query);
+                        let stays = *other == id && is_own && it.slowness.factor() < LAST_WAVE;
+                        (!stays, it.load().0, it.slowness.class(), *other != id)
+                    });
                     Some(Choice::Run(slice, soonest?.0))
                 }
                 Some(worker) if has_room(worker) => {
@@ -133,8 +158,16 @@ impl QueryExecution {
                 None => {
                     let slice = waiting.iter().copied().find(is_ready)?;
                     let able = team(id).filter_map(|id| Some((id, helps(id)?)));
-                    let least_loaded = able.min_by_key(|(_, worker)| worker.running.len());
-                    Some(Choice::Run(slice, least_loaded.map_or(free, |it| it.0)))
+                    match able.min_by_key(|(_, worker)| worker.running.len()) {
+                        Some((teammate, _)) => Some(Choice::Run(slice, teammate)),
+                        // An outsider would have to connect to a whole team. Only a relay cannot wait.
+                        None if !entry.stage.is_relay
+                            && team(id).any(|id| suitable(id).is_some()) =>
+                        {
+                            None
+                        }
+                        None => Some(Choice::Run(slice, free)),
+                    }
                 }
             }
         };

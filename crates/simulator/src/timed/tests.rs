@@ -1,6 +1,7 @@
 //! Times here are simulated, and so the same in every run.
 
 mod faults;
+mod grid;
 mod long;
 mod stripes;
 mod tails;
