@@ -13,6 +13,7 @@ use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
 use pivotwell_protocol::{AttemptId, ExchangeId, Failure, Selection, Size};
+use pivotwell_runtime::bucket_hash::hash_to_buckets;
 use pivotwell_runtime::hash::hash_rows;
 
 use super::disk::DiskRun;
@@ -217,7 +218,7 @@ impl Wanted {
         let (mut kept, mut hashes) = (vec![true; rows.num_rows()], Vec::new());
         if has_others {
             let buckets = self.selection.buckets();
-            hash_rows(rows.project(&self.output.keys)?.columns(), kept.len(), &mut hashes)?;
+            hash_to_buckets(rows.project(&self.output.keys)?.columns(), kept.len(), &mut hashes)?;
             kept.iter_mut().zip(&hashes).for_each(|(kept, &hash)| *kept = buckets.has_hash(hash));
         }
         if let Selection::Shares { shares, of, .. } = &self.selection {

@@ -10,8 +10,13 @@ use pivotwell_protocol::{BucketRange, PREFIXES, PREFIXES_A_BUCKET, prefix_step};
 use pivotwell_runtime::prefetch::prefetch;
 use serde::{Deserialize, Serialize};
 
+use super::bucketed_keys::Bucketing;
+
 /// With more, the counters of a sort would not stay in the cache.
 const MOST_CELLS: usize = 16 << 10;
+/// Cells are narrower than their readers need if they still have so many rows, since each halving saves
+/// a bit of each [key](super::bucketed_keys).
+const ROWS_A_NARROW_CELL: usize = 32;
 /// The place of a cell in its index is usually guessed to within so many.
 const GUESSED_WITHIN: usize = 32;
 /// A reader wastes up to one step at each end of its range.
@@ -46,10 +51,12 @@ impl CellIndex {
     }
 
     /// A stable counting sort of rows with these `prefixes`, which all lie `within` some whole buckets.
-    /// Cells are as near to `step` as they may be. Returns the index, and the rows' positions in order.
+    /// Cells are no wider than `step`, if they may be. Returns the index, and the rows' positions in order.
     pub fn sort(prefixes: &[u32], within: Range<u32>, step: u32) -> (Self, Vec<u32>) {
         let narrowest = within.len().div_ceil(MOST_CELLS).next_power_of_two() as u32;
-        let width = step.max(narrowest).min(PREFIXES_A_BUCKET);
+        let filled =
+            (within.len() * ROWS_A_NARROW_CELL / prefixes.len().max(1)).next_power_of_two();
+        let width = step.min(filled as u32).max(narrowest).min(PREFIXES_A_BUCKET);
         let (first, shift) = (within.start, width.ilog2());
         let cell_of = |prefix: u32| ((prefix - first) >> shift) as usize;
         let next = &mut vec![0u32; cell_of(within.end)][..];
@@ -69,6 +76,11 @@ impl CellIndex {
             *slot += 1;
         }
         (Self { width, cells }, order)
+    }
+
+    /// Of rows in this order, whose only key is in this `column`.
+    pub fn bucketing(&self, column: Option<usize>) -> Option<Bucketing> {
+        column.map(|column| Bucketing { column, cell_bits: self.width.ilog2() as u8 })
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use pivotwell_protocol::{BUCKETS, BucketRange, PREFIXES_A_BUCKET, SortBoundary, prefix_of};
-use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::bucket_hash::hash_to_buckets;
 
 use super::flat;
 use super::index::CellIndex;
@@ -90,14 +90,17 @@ impl<'a> Interleaver<'a> {
             self.trim_wide_rows(&mut counts);
         }
         let (rows, mut hashes) = (self.gather(&counts)?, Vec::new());
-        hash_rows(rows.project(&self.output.keys)?.columns(), rows.num_rows(), &mut hashes)?;
+        hash_to_buckets(rows.project(&self.output.keys)?.columns(), rows.num_rows(), &mut hashes)?;
         let prefixes: Vec<_> = hashes.into_iter().map(prefix_of).collect();
         drop(rows);
         let within = BucketRange::from(start..end).prefixes;
         let filled = (within.len() * FEWEST_ROWS_A_CELL / prefixes.len()).next_power_of_two();
         let (index, order) =
             CellIndex::sort(&prefixes, within, self.output.step.max(filled as u32));
-        Ok(Run { rows: self.packer.pack(Some(order))?, index })
+        Ok(Run {
+            rows: self.packer.pack(Some(order), index.bucketing(self.output.bucketed_key))?,
+            index,
+        })
     }
 
     /// Each input offers its share of a segment, and the lowest last key among those ends it.
@@ -124,7 +127,10 @@ impl<'a> Interleaver<'a> {
         counts[lowest] = offers[lowest].num_rows();
         self.gather(&counts)?;
         let sorted = order.sort(&self.packer, &mut Samples::default())?;
-        Ok(Run { index: CellIndex::single(sorted.len()), rows: self.packer.pack(Some(sorted))? })
+        Ok(Run {
+            index: CellIndex::single(sorted.len()),
+            rows: self.packer.pack(Some(sorted), None)?,
+        })
     }
 
     fn share_of_a_segment(&self) -> Limit {

@@ -17,6 +17,7 @@
 //! There is no socket here. A transport implements [`Remote`] and serves [`OutputStore::reply`].
 
 mod bookkeeping;
+mod bucketed_keys;
 mod cursor;
 mod disk;
 mod evict;

@@ -125,5 +125,6 @@ pub(super) fn rewrite(
     if stretches.iter().all(|stretch| stretch.packed().is_plain()) {
         return Ok(Packed::plain(change(unpack(stretches, &Arc::new(flat))?)?).into());
     }
-    Ok(Packer::pack_batch(&change(unpack(stretches, &flat::viewed_schema(&flat))?)?)?.into())
+    let rows = change(unpack(stretches, &flat::viewed_schema(&flat))?)?;
+    Ok(Packer::pack_batch(&rows, stretches[0].bucketing())?.into())
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use arrow::array::BooleanBufferBuilder;
 use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use pivotwell_runtime::gather::gather;
+use pivotwell_runtime::hash::inverse;
 use pivotwell_runtime::simd;
 use serde::{Deserialize, Serialize};
 
@@ -233,8 +234,8 @@ fn write<const AT_ONCE: usize, T: Copy>(
     bits[at..at + WORD_BYTES].copy_from_slice(&(word | join(rest) << filled).to_le_bytes());
 }
 
-/// Divides the values by their greatest common divisor, and returns that.
-fn divide_out_factor<T: Number>(values: &mut [T]) -> i64 {
+/// The greatest common divisor of `values`.
+pub(super) fn common_factor<T: Number>(values: &[T]) -> i64 {
     let (mut divisor, mut unchecked) = (Divisor::new(0), values.iter());
     while let Some(&other) = unchecked.find(|&&value| !divisor.divides(value.into())) {
         let (mut common, mut rest) = (other.into().unsigned_abs(), divisor.factor as u64);
@@ -246,10 +247,18 @@ fn divide_out_factor<T: Number>(values: &mut [T]) -> i64 {
             _ => return 1,
         }
     }
+    divisor.factor
+}
+
+/// Divides the values by their greatest common divisor, and returns that.
+fn divide_out_factor<T: Number>(values: &mut [T]) -> i64 {
+    let divisor = Divisor::new(common_factor(values));
     // A quotient fits wherever its multiple did.
-    values.iter_mut().for_each(|value| {
-        *value = divisor.quotient((*value).into()).try_into().unwrap_or_default()
-    });
+    if divisor.factor != 1 {
+        values.iter_mut().for_each(|value| {
+            *value = divisor.quotient((*value).into()).try_into().unwrap_or_default()
+        });
+    }
     divisor.factor
 }
 
@@ -263,10 +272,7 @@ struct Divisor {
 impl Divisor {
     fn new(factor: i64) -> Self {
         let twos = factor.trailing_zeros() % i64::BITS;
-        let odd = factor >> twos;
-        // Each of Newton's steps doubles the three bits that are right to begin with.
-        let step = |x: i64, _| x.wrapping_mul(2_i64.wrapping_sub(odd.wrapping_mul(x)));
-        Self { factor, twos, inverse: (0..5).fold(odd, step) }
+        Self { factor, twos, inverse: inverse((factor >> twos) as u64) as i64 }
     }
 
     fn quotient(&self, multiple: i64) -> i64 {

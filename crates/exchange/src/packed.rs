@@ -17,6 +17,7 @@ use pivotwell_runtime::uuids;
 use pivotwell_runtime::views::INLINE_BYTES;
 use serde::{Deserialize, Serialize};
 
+use super::bucketed_keys::{BucketedKeys, Bucketing};
 use super::numbers::Numbers;
 use super::repeats::Repeats;
 use super::size::array_bytes;
@@ -67,6 +68,7 @@ pub(super) struct Packed {
     pub bytes: Bytes,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all columns are coded")]
 pub(super) enum Column {
     Coded(Codes),
     Plain(ArrayRef),
@@ -84,6 +86,7 @@ pub(super) struct Codes {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Values {
     Numbers(Numbers),
+    Keys(BucketedKeys),
     /// Each is `low + (high << 64)`.
     WideNumbers {
         low: Numbers,
@@ -114,6 +117,7 @@ impl Codes {
         let rows = &self.stored(bytes, rows);
         let values = match self.values {
             Values::Numbers(numbers) => Values::Numbers(numbers.copy(bytes, rows, out)),
+            Values::Keys(keys) => Values::Keys(keys.copy(bytes, rows, out)),
             Values::WideNumbers { low, high } => Values::WideNumbers {
                 low: low.copy(bytes, rows, out),
                 high: high.copy(bytes, rows, out),
@@ -169,7 +173,7 @@ impl Packed {
         match &self.columns[column] {
             Column::Plain(array) => array_bytes(array, rows.clone()),
             Column::Coded(codes) => match &codes.values {
-                Values::Numbers(_) | Values::WideNumbers { .. } => {
+                Values::Numbers(_) | Values::Keys(_) | Values::WideNumbers { .. } => {
                     rows.len()
                         * self.schema.field(column).data_type().primitive_width().unwrap_or(1)
                 }
@@ -196,6 +200,7 @@ impl Packed {
         let (flags, rows) = (bits * rows.len().div_ceil(8), &codes.stored(&self.bytes, rows));
         let values = match &codes.values {
             Values::Numbers(codes) | Values::Words { codes, .. } => codes.packed_bytes(rows.len()),
+            Values::Keys(keys) => keys.packed_bytes(rows.len()),
             Values::WideNumbers { low, high } => {
                 low.packed_bytes(rows.len()) + high.packed_bytes(rows.len())
             }
@@ -240,6 +245,18 @@ impl From<Packed> for Stretch {
 impl Stretch {
     pub fn packed(&self) -> &Packed {
         (*self.source).as_ref()
+    }
+
+    /// Of its key, if that is packed as one.
+    pub fn bucketing(&self) -> Option<Bucketing> {
+        self.columns.iter().enumerate().find_map(|(column, &stored)| {
+            match self.packed().columns[stored] {
+                Column::Coded(Codes { values: Values::Keys(keys), .. }) => {
+                    Some(Bucketing { column, cell_bits: keys.cell_bits })
+                }
+                _ => None,
+            }
+        })
     }
 
     /// Takes the first `count` rows off.

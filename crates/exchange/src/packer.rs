@@ -14,6 +14,7 @@ use pivotwell_runtime::bits::fill_nulls;
 use pivotwell_runtime::narrow::try_extend;
 use pivotwell_runtime::uuids;
 
+use super::bucketed_keys::{BucketedKeys, Bucketing};
 use super::flat;
 use super::numbers::{Number, Numbers, width_of};
 use super::packed::{Codes, Column, Packed, Storage, Values};
@@ -55,10 +56,10 @@ impl Packer {
     }
 
     /// Packs `rows` in their own order.
-    pub fn pack_batch(rows: &RecordBatch) -> Result<Packed> {
+    pub fn pack_batch(rows: &RecordBatch, bucketing: Option<Bucketing>) -> Result<Packed> {
         let mut packer = Self::new(flat::schema(rows.schema_ref()), false);
         packer.push(rows.columns().iter(), rows.num_rows())?;
-        packer.pack(None)
+        packer.pack(None, bucketing)
     }
 
     pub fn push<'a>(
@@ -105,14 +106,19 @@ impl Packer {
     }
 
     /// Packs all its rows, in `order` if there is one, and forgets them.
-    pub fn pack(&mut self, order: Option<Vec<u32>>) -> Result<Packed> {
+    pub fn pack(
+        &mut self,
+        order: Option<Vec<u32>>,
+        bucketing: Option<Bucketing>,
+    ) -> Result<Packed> {
         let (rows, is_reordered) = (std::mem::take(&mut self.rows), order.is_some());
         let order = UInt32Array::from(order.unwrap_or_else(|| (0..rows as u32).collect()));
         let coded = self.columns.iter().filter(|it| !matches!(it.values, Collected::Plain(..)));
         let mut bytes = Vec::with_capacity(coded.map(|it| it.bytes().0 + 2 * SPARE_BYTES).sum());
         let mut columns = Vec::with_capacity(self.columns.len());
-        for column in &mut self.columns {
-            columns.push(match column.pack(order.values(), &mut bytes)? {
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            let cell_bits = bucketing.filter(|it| it.column == position).map(|it| it.cell_bits);
+            columns.push(match column.pack(order.values(), cell_bits, &mut bytes)? {
                 Column::Plain(array) if is_reordered => {
                     Column::Plain(flat::reorder(&array, &order)?)
                 }
@@ -177,7 +183,7 @@ impl ColumnPacker {
     }
 
     /// A plain column is only joined, and not put in `order`.
-    fn pack(&mut self, order: &[u32], out: &mut Vec<u8>) -> Result<Column> {
+    fn pack(&mut self, order: &[u32], cell_bits: Option<u8>, out: &mut Vec<u8>) -> Result<Column> {
         let found = match &self.values {
             Collected::Numbers(numbers) => numbers.pack_repeats(order, out),
             Collected::Uuids(words) => Repeats::pack(words, order, |_| 8 * UUID_BYTES, out),
@@ -192,7 +198,7 @@ impl ColumnPacker {
                 let pieces: Vec<_> = pieces.iter().map(AsRef::as_ref).collect();
                 return flat::copy(&pieces).map(Column::Plain);
             }
-            Collected::Numbers(numbers) => numbers.pack(stored, out),
+            Collected::Numbers(numbers) => numbers.pack(stored, cell_bits, out),
             Collected::Strings(strings) => strings.pack(order, out),
             Collected::Uuids(words) => Values::Uuids(Uuids::pack(words, stored, out)),
         };
@@ -251,12 +257,12 @@ impl NumbersBuilder {
         }
     }
 
-    fn pack(&mut self, order: &[u32], out: &mut Vec<u8>) -> Values {
+    fn pack(&mut self, order: &[u32], cell_bits: Option<u8>, out: &mut Vec<u8>) -> Values {
         let Self { short, long, high } = self;
         let values = if long.is_empty() {
-            Values::Numbers(Numbers::pack(short, order, out))
+            pack_numbers(short, order, cell_bits, out)
         } else if high.is_empty() {
-            Values::Numbers(Numbers::pack(long, order, out))
+            pack_numbers(long, order, cell_bits, out)
         } else {
             high.resize(long.len(), 0);
             Values::WideNumbers {
@@ -269,6 +275,17 @@ impl NumbersBuilder {
         high.clear();
         values
     }
+}
+
+/// `cell_bits` is set for the key of a [`Bucketing`].
+fn pack_numbers<T: Number>(
+    values: &mut [T],
+    order: &[u32],
+    cell_bits: Option<u8>,
+    out: &mut Vec<u8>,
+) -> Values {
+    let keys = cell_bits.and_then(|bits| BucketedKeys::pack(values, order, bits, out));
+    keys.map_or_else(|| Values::Numbers(Numbers::pack(values, order, out)), Values::Keys)
 }
 
 /// Appends the bits of each value. Returns false, and appends none, if `cut` would change one.

@@ -44,12 +44,11 @@ impl Repeats {
         if repeated * width(&sample) < FEWEST_BITS_SAVED * sample.len() {
             return None;
         }
-        let (start, mut landmarks) = (out.len(), Vec::new());
+        let mut words = Vec::with_capacity(order.len().div_ceil(64));
         let (mut stored, mut last) = (vec![order[0]], values[order[0] as usize]);
         let mut fresh = [0; ROWS_A_LANDMARK];
         for rows in order.chunks(ROWS_A_LANDMARK) {
             let (own, mut count) = (gather(values, rows, |it| it), 0);
-            landmarks.push((stored.len() - usize::from(own[0] == last)) as u64);
             for (own, rows) in own.chunks(64).zip(rows.chunks(64)) {
                 let mut word = 0_u64;
                 for (bit, (&value, &row)) in own.iter().zip(rows).enumerate() {
@@ -58,12 +57,23 @@ impl Repeats {
                     fresh[count % ROWS_A_LANDMARK] = row;
                     count += usize::from(differs);
                 }
-                out.extend(word.to_le_bytes());
+                words.push(word);
             }
             stored.extend(&fresh[..count]);
         }
-        let landmarks = Numbers::pack_unsigned(stored.len() as u64, &landmarks, |it| it, out);
-        Some((Self { start, first_bit: 0, landmarks: Some(landmarks) }, stored))
+        Some((Self::of_bits(&words, out), stored))
+    }
+
+    /// Appends `words`, which have the bit of each row, to `out`. That of row 0 must not be set.
+    pub fn of_bits(words: &[u64], out: &mut Vec<u8>) -> Self {
+        let (start, mut landmarks, mut count) = (out.len(), Vec::new(), 0);
+        for words in words.chunks(ROWS_A_LANDMARK / 64) {
+            landmarks.push(count + (words[0] & 1));
+            count += words.iter().map(|word| u64::from(word.count_ones())).sum::<u64>();
+        }
+        out.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+        let landmarks = Numbers::pack_unsigned(count, &landmarks, |it| it, out);
+        Self { start, first_bit: 0, landmarks: Some(landmarks) }
     }
 
     /// The stored values of `rows`.
@@ -89,6 +99,24 @@ impl Repeats {
                 position += (word >> bit) as u32 & 1;
                 position
             }));
+        }
+    }
+
+    /// Appends the value of each of `rows` to `out`, given those that are [`Self::stored`] for them. It is
+    /// for values that many rows share.
+    pub fn spell_out(self, bytes: &[u8], rows: &Range<usize>, stored: &[u32], out: &mut Vec<u32>) {
+        let Some((&first, mut later)) = stored.split_first() else { return };
+        let mut value = first;
+        out.push(value);
+        for (mut word, count) in self.words(bytes, rows.start + 1..rows.end) {
+            // Filling a fixed length takes no branch, and the next value overwrites what is too much.
+            let mut own = [value; 2 * 64];
+            while word != 0 {
+                (value, later) = (later[0], &later[1..]);
+                own[word.trailing_zeros() as usize..][..64].fill(value);
+                word &= word - 1;
+            }
+            out.extend_from_slice(&own[..count]);
         }
     }
 

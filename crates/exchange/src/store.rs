@@ -50,6 +50,8 @@ pub(super) struct StoredOutput {
     pub order: Option<KeyOrder>,
     /// Of a hashed output: where its keys are among the stored columns.
     pub keys: Vec<usize>,
+    /// The one of those that is to be packed [without its bucket](super::bucketed_keys).
+    pub bucketed_key: Option<usize>,
     /// See [`step_for`](super::index::step_for).
     pub step: u32,
     /// How much of its short runs make a long one. It is 0 for rows in no order, which are read whole.

@@ -149,13 +149,26 @@ fn numbers(pieces: &[Piece<'_>], flat: &DataType) -> Result<ArrayRef> {
             _ => Err(misfit()),
         }
     }
+    fn append<T: Clone>(
+        piece: &Piece<'_>,
+        out: &mut Vec<T>,
+        convert: impl Fn(i64) -> T,
+    ) -> Result<()> {
+        match piece.column {
+            Column::Coded(Codes { values: Values::Keys(keys), .. }) => {
+                keys.unpack(piece.bytes, piece.rows, out, convert)
+            }
+            _ => numbers_of(piece)?.unpack(piece.bytes, piece.rows, out, convert),
+        }
+        Ok(())
+    }
     fn natives<T: ArrowNativeType>(
         pieces: &[Piece<'_>],
         convert: impl Fn(i64) -> T,
     ) -> Result<Buffer> {
         let mut values = Vec::with_capacity(count_rows(pieces));
         for piece in pieces {
-            numbers_of(piece)?.unpack(piece.bytes, piece.rows, &mut values, &convert);
+            append(piece, &mut values, &convert)?;
         }
         Ok(values.into())
     }
@@ -178,9 +191,7 @@ fn numbers(pieces: &[Piece<'_>], flat: &DataType) -> Result<ArrayRef> {
                                 .map(|row| part(low, row).wrapping_add(part(high, row) << 64)),
                         );
                     }
-                    _ => {
-                        numbers_of(piece)?.unpack(piece.bytes, piece.rows, &mut values, i128::from)
-                    }
+                    _ => append(piece, &mut values, i128::from)?,
                 }
             }
             values.into()
@@ -224,7 +235,7 @@ impl<'a> Spelling<'a> {
                     Ok(Self::Words(dictionary.unpack(bytes, &(0..count)), codes))
                 }
                 Values::Uuids(uuids) => Ok(Self::Uuids(uuids.at(bytes, rows))),
-                Values::Numbers(_) | Values::WideNumbers { .. } => Err(misfit()),
+                Values::Numbers(_) | Values::Keys(_) | Values::WideNumbers { .. } => Err(misfit()),
             },
             Column::Plain(array) => {
                 let text =

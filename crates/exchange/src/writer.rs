@@ -26,6 +26,7 @@ use super::packer::Packer;
 use super::run::Run;
 use super::size::{Limit, array_bytes};
 use super::store::{OutputKey, OutputStore, StoredOutput};
+use pivotwell_runtime::bucket_hash::set_prefixes;
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::hash::hash_rows;
 use pivotwell_runtime::hash_sample::HashSample;
@@ -46,6 +47,8 @@ const LONG_RUNS_IN_POOL: usize = 10;
 
 /// With so many readers, their visits to short runs in memory cost more than making long ones.
 const READERS_WORTH_LONG_RUNS: u32 = 8192;
+/// Fewer readers may all be on one machine, where a byte of a key is sent in less time than it is saved in.
+const READERS_WORTH_BUCKETED_KEYS: u32 = 256;
 /// Fewer short runs than this are not worth it for any number of readers.
 const FEWEST_RUNS_TO_INTERLEAVE: usize = 3;
 
@@ -161,6 +164,10 @@ impl OutputStore {
             stored: Bookkeeping::share(&entry, stored),
             entries: vec![entry].into(),
             order,
+            bucketed_key: match stored_keys[..] {
+                [only] if readers >= READERS_WORTH_BUCKETED_KEYS => Some(only),
+                _ => None,
+            },
             keys: stored_keys,
             step: step_for(readers),
             long_run_bytes,
@@ -245,23 +252,28 @@ impl OutputWriter {
         let is_kept = !matches!(self.arrangement, Arrangement::Discarded);
         let has_room = !is_kept || self.make_room(bytes + rows * self.sort_bytes())?;
 
-        let hashed: &[usize] = match &mut self.arrangement {
-            Arrangement::Hashed { keys, prefixes, .. } if !keys.is_empty() => {
-                let columns: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
-                hash_rows(&columns, rows, &mut self.hashes)?;
-                self.hot_keys.update(&columns, &self.hashes);
-                self.key_sample.insert(&self.hashes);
-                prefixes.extend(self.hashes.iter().map(|&hash| prefix_of(hash)));
-                keys
-            }
+        let hashed: &[usize] = match &self.arrangement {
+            Arrangement::Hashed { keys, .. } => keys,
             _ => &[],
         };
+        let keys = Vec::from_iter(hashed.iter().map(|&key| batch.column(key).clone()));
+        if !keys.is_empty() {
+            hash_rows(&keys, rows, &mut self.hashes)?;
+            self.hot_keys.update(&keys, &self.hashes);
+        }
         for (column, sketcher) in &mut self.sketches {
             if hashed == [*column] {
                 sketcher.update_hashed(batch.column(*column), &self.hashes)?;
             } else {
                 sketcher.update(batch.column(*column))?;
             }
+        }
+        if let Arrangement::Hashed { prefixes, .. } = &mut self.arrangement
+            && !keys.is_empty()
+        {
+            set_prefixes(&keys, &mut self.hashes);
+            self.key_sample.insert(&self.hashes);
+            prefixes.extend(self.hashes.iter().map(|&hash| prefix_of(hash)));
         }
         if !is_kept {
             return Ok(());
@@ -324,7 +336,10 @@ impl OutputWriter {
             }
             _ => (CellIndex::single(rows), None),
         };
-        let run = Arc::new(Run { rows: self.pending.pack(order)?, index });
+        let run = Arc::new(Run {
+            rows: self.pending.pack(order, index.bucketing(self.output.bucketed_key))?,
+            index,
+        });
         if !keeps_buffers {
             self.pending.release();
         }

@@ -1,4 +1,4 @@
-//! The hash that routes rows to buckets, and that hash tables, filters and sketches are built on.
+//! The hash that hash tables, filters and sketches are built on, and [that of buckets](crate::bucket_hash).
 //!
 //! It depends on values alone: not on the process, the batch, or how Arrow lays the values out.
 //! Values that SQL calls equal hash alike, so -0.0 is 0.0 and every NaN is one NaN. The top
@@ -25,6 +25,8 @@ use crate::views::{INLINE_BYTES, Lengths, Views, image, pointee, word_at};
 
 /// Stands for NULL, in every type.
 const NULL_WORD: u64 = 0x6a09_e667_f3bc_c909;
+const ADDEND: u64 = 0x9e37_79b9_7f4a_7c15;
+const FACTORS: [u64; 2] = [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb];
 
 /// Replaces `out` with one hash for each of the `rows` rows of `columns`. With no columns, all are 0.
 pub fn hash_rows(columns: &[ArrayRef], rows: usize, out: &mut Vec<u64>) -> Result<()> {
@@ -42,10 +44,30 @@ pub fn hash_rows(columns: &[ArrayRef], rows: usize, out: &mut Vec<u64>) -> Resul
 /// The hash of a row that went `hash` so far and has `word` next. It is a bijection in each.
 #[inline(always)]
 pub fn absorb(hash: u64, word: u64) -> u64 {
-    let mut mixed = hash.wrapping_add(word).wrapping_add(0x9e37_79b9_7f4a_7c15);
-    mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    let mut mixed = hash.wrapping_add(word).wrapping_add(ADDEND);
+    mixed = (mixed ^ (mixed >> 30)).wrapping_mul(FACTORS[0]);
+    mixed = (mixed ^ (mixed >> 27)).wrapping_mul(FACTORS[1]);
     mixed ^ (mixed >> 31)
+}
+
+/// The word of a row that has one column and this `hash`. It undoes [`absorb`].
+#[inline(always)]
+pub(crate) fn only_word(hash: u64) -> u64 {
+    let unshift = |mixed: u64, by: u32| mixed ^ (mixed >> by) ^ (mixed >> (2 * by));
+    let mixed = unshift(hash, 31).wrapping_mul(const { inverse(FACTORS[1]) });
+    let mixed = unshift(mixed, 27).wrapping_mul(const { inverse(FACTORS[0]) });
+    unshift(mixed, 30).wrapping_sub(ADDEND)
+}
+
+/// The number whose wrapping product with `odd` is 1.
+pub const fn inverse(odd: u64) -> u64 {
+    // Each of Newton's steps doubles the three bits that are right to begin with.
+    let (mut inverse, mut right_bits) = (odd, 3);
+    while right_bits < u64::BITS {
+        inverse = inverse.wrapping_mul(2_u64.wrapping_sub(odd.wrapping_mul(inverse)));
+        right_bits *= 2;
+    }
+    inverse
 }
 
 /// The bits of a float, with one zero and one NaN.

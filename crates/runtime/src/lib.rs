@@ -2,6 +2,7 @@
 
 pub mod batch;
 pub mod bits;
+pub mod bucket_hash;
 pub mod disk;
 pub mod exec;
 pub mod failure;

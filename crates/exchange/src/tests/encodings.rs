@@ -8,7 +8,7 @@ use arrow::array::{Array, BooleanArray, Decimal128Array, Float64Array, UInt64Arr
 use arrow::compute::{cast, concat_batches, nullif, take_record_batch};
 use arrow::datatypes::{DataType, TimeUnit};
 use pivotwell_protocol::{BUCKETS, bucket_of};
-use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::bucket_hash::hash_to_buckets;
 use pivotwell_runtime::simd::uuid_text;
 use pivotwell_runtime::uuids;
 use rand::seq::IndexedRandom;
@@ -127,7 +127,7 @@ fn rows_of_random_encodings_come_back_from_their_own_buckets() {
         let key = 1 + seed as usize % TYPES.len();
         let written = write_outputs(random, &mut cluster, key as u32);
         let mut hashes = Vec::new();
-        hash_rows(&written.columns()[key..=key], written.num_rows(), &mut hashes).unwrap();
+        hash_to_buckets(&written.columns()[key..=key], written.num_rows(), &mut hashes).unwrap();
 
         let (cut, mut seen) = (random.random_range(0..BUCKETS - 9), Vec::new());
         let share = |shares| Selection::Shares { buckets: (0..cut).into(), shares, of: 3 };
@@ -161,20 +161,21 @@ fn a_uuid_is_packed_into_sixteen_bytes_also_after_few_rows_and_among_nulls() {
     for part in [rows.slice(0, 100), rows.slice(100, 8900)] {
         packer.push(part.columns().iter(), part.num_rows()).unwrap();
     }
-    let packed = packer.pack(None).unwrap();
+    let packed = packer.pack(None, None).unwrap();
     assert_eq!(packed.bytes.len() / 9000, 16);
     assert!(crate::unpack::unpack(&[packed.into()], &rows.schema()).unwrap() == rows);
 }
 
 #[test]
-fn the_key_that_neighbouring_rows_share_is_sent_once() {
-    let sent = |lines_an_order: i64| {
-        let mut cluster = Cluster::new(1, IN_MEMORY);
+fn a_key_is_sent_once_for_neighbours_that_share_it_and_to_many_readers_without_its_bucket() {
+    let sent = |readers, lines_an_order: i64| {
+        let mut cluster = Cluster { readers, ..Cluster::new(1, IN_MEMORY) };
         let keys = (0..60_000).map(|row| row / lines_an_order * 123_456_791 % (1 << 36));
         let rows = batch_of(vec![Arc::new(Int64Array::from_iter_values(keys))]);
         let size = cluster.write(0, &sink(0..1, Layout::Hashed(vec![ColumnId(0)])), &rows).size;
         let request = Request::whole("0", QUERY, AttemptId(0), EXCHANGE, size.rows);
         8 * cluster.store(0).reply(request).map(|it| it.stored_bytes()).sum::<usize>() / 60_000
     };
-    assert_eq!([1, 4].map(sent), [36, 10], "bits a row");
+    assert_eq!([sent(1, 1), sent(1, 4)], [36, 10], "bits a row");
+    assert_eq!([sent(256, 1), sent(256, 4)], [25, 8], "bits a row");
 }

@@ -10,11 +10,12 @@ use pivotwell_protocol::{SortBoundary, SortKey, bucket_of};
 
 use super::*;
 use crate::{ResultDecoder, compact_bytes, retyped};
+use pivotwell_runtime::bucket_hash::hash_to_buckets;
 use pivotwell_runtime::hash::hash_rows;
 
 fn buckets(column: &ArrayRef) -> Vec<u16> {
     let mut hashes = Vec::new();
-    hash_rows(std::slice::from_ref(column), column.len(), &mut hashes).unwrap();
+    hash_to_buckets(std::slice::from_ref(column), column.len(), &mut hashes).unwrap();
     hashes.into_iter().map(bucket_of).collect()
 }
 
@@ -266,7 +267,10 @@ fn an_output_reports_its_size_its_hot_bucket_and_its_sketches() {
     assert_eq!(hot.bucket, buckets(rows.column(1))[0]);
     assert!(hot.size.rows.0.abs_diff(50_000) < 100);
     assert!(hot.size.bytes.0.abs_diff(output.size.bytes.0 / 2) < output.size.bytes.0 / 20);
-    assert_eq!(bucket_of(output.sketches[0].heavy[0].0), hot.bucket);
+    assert_eq!(bucket_of(output.hot_keys[0].0), hot.bucket);
+    let mut hashes = Vec::new();
+    hash_rows(&[rows.column(1).slice(0, 1)], 1, &mut hashes).unwrap();
+    assert_eq!(output.sketches[0].heavy[0].0, hashes[0]);
     assert_eq!(output.sketches[1].nulls, Rows(9091));
 
     let held = cluster.store(0).memory_bytes();

@@ -1,12 +1,15 @@
 //! An output serves any range of prefixes, whatever number of readers it was laid out for.
 
 use arrow::array::Float64Array;
+use arrow::compute::{cast, concat_batches, take_record_batch};
+use arrow::datatypes::{DataType, TimeUnit};
 use pivotwell_protocol::{BUCKETS, prefix_of};
-use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::bucket_hash::hash_to_buckets;
 use rand::{RngExt, SeedableRng};
 
 use super::layouts::{awkward_types, packable_types};
 use super::*;
+use crate::store::Place;
 
 const READERS: [u32; 5] = [1, 1500, 4096, 8192, 300_000];
 
@@ -15,7 +18,7 @@ fn check_ranges(rows: &RecordBatch, sink: &Sink, limit: Bytes, readers: u32) {
     let Layout::Hashed(keys) = &sink.layout else { panic!("{sink:?}") };
     let keys: Vec<_> = keys.iter().map(|key| rows.column(key.index()).clone()).collect();
     let mut hashes = Vec::new();
-    hash_rows(&keys, rows.num_rows(), &mut hashes).unwrap();
+    hash_to_buckets(&keys, rows.num_rows(), &mut hashes).unwrap();
     let mut cluster = Cluster { readers, ..Cluster::new(2, limit) };
     cluster.write(1, sink, rows);
 
@@ -135,4 +138,43 @@ fn damage_to_a_directory_or_a_small_page_is_noticed() {
             [0..2000, 2000..BUCKETS].map(|it| cluster.read(0, Selection::Buckets(it.into())));
         assert!(halves.iter().any(|it| matches!(it, Err(Failure::Unreadable { .. }))), "{at}");
     }
+}
+
+#[test]
+fn keys_that_are_packed_without_their_buckets_come_back_in_any_range() {
+    let (mut random, mut bucketed) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), 0);
+    let time = DataType::Timestamp(TimeUnit::Microsecond, None);
+    let types =
+        [DataType::Int64, DataType::Int32, DataType::UInt32, time, DataType::Decimal128(30, 0)];
+    for case in 0..30 {
+        let (repeats, has_nulls, bits) = ([1, 3][case % 2], case % 3 == 0, [18, 31][case / 15]);
+        let drawn =
+            Vec::from_iter((0..60_000).map(|_| random.random_range(-(1 << bits)..1 << bits)));
+        let keys =
+            (0..60_000).map(|row| (!has_nulls || row % 50 > 0).then(|| drawn[row / repeats]));
+        let keys = cast(&Int64Array::from_iter(keys), &types[case % 5]).unwrap();
+        let rows = batch_of(vec![Arc::new(Int64Array::from_iter_values(0..60_000)), keys]);
+        let (readers, limit) = (READERS[1 + case % 4], [IN_MEMORY, ON_DISK][case / 5 % 3 / 2]);
+        let mut cluster = Cluster { readers, ..Cluster::new(2, limit) };
+        // A reply gathers the short stretches of many outputs.
+        let sink = sink(0..2, Layout::Hashed(vec![ColumnId(1)]));
+        cluster.write(0, &sink, &rows.slice(0, 50_000));
+        (500..600).for_each(|it| _ = cluster.write(0, &sink, &rows.slice(100 * it, 100)));
+        let (output, _) = cluster.store(0).get((QUERY, AttemptId(0), EXCHANGE)).unwrap();
+        if let Place::Memory(held) = &output.runs().0.lock()[0].1 {
+            bucketed += usize::from(held.run.all_rows().bucketing().is_some());
+        }
+
+        let mut bounds = Vec::from_iter((0..20).map(|_| random.random_range(0..PREFIXES)));
+        bounds.extend([0, PREFIXES]);
+        bounds.sort_unstable();
+        let read = bounds.windows(2).enumerate().flat_map(|(number, ends)| {
+            let selection = Selection::Buckets(BucketRange { prefixes: ends[0]..ends[1] });
+            cluster.read_as(number % 2, selection, rows.schema()).unwrap()
+        });
+        let read = concat_batches(&rows.schema(), &Vec::from_iter(read)).unwrap();
+        let written = take_record_batch(&rows, read.column(0)).unwrap();
+        assert!(read == written && sorted(ids(&read)) == all(0..60_000), "case {case}");
+    }
+    assert!(bucketed > 5, "{bucketed}");
 }

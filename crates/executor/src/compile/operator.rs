@@ -16,8 +16,8 @@ use itertools::Itertools;
 use pivotwell_operators::sort::sorted;
 use pivotwell_operators::top_n::TopNFilter;
 use pivotwell_protocol::{ColumnId, HotKeyFilter, Operator, SortKey, TopN, Value};
+use pivotwell_runtime::bucket_hash::hash_to_buckets;
 use pivotwell_runtime::exec::Exec;
-use pivotwell_runtime::hash::hash_rows;
 
 use super::project::ProjectExec;
 use super::stream::StreamExec;
@@ -131,7 +131,7 @@ fn hot_key_filter(filter: &HotKeyFilter, input: Plan) -> Result<Plan> {
         let (filter, keys, mut hashes) = (filter.clone(), keys.clone(), Vec::new());
         let kept = input.map(move |batch| {
             let batch = batch?;
-            hash_rows(batch.project(&keys)?.columns(), batch.num_rows(), &mut hashes)?;
+            hash_to_buckets(batch.project(&keys)?.columns(), batch.num_rows(), &mut hashes)?;
             let is_kept = BooleanBuffer::collect_bool(hashes.len(), |at| filter.keeps(hashes[at]));
             Ok(filter_record_batch(&batch, &is_kept.into())?)
         });
