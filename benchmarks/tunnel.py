@@ -1,8 +1,9 @@
-"""One machine's end of a network in user space, which costs processor time as that of rented machines does.
+"""One machine's end of a network in user space, which costs processor time as rented ones do.
 
     python tunnel.py FOLDER NUMBER
 
-gives its network namespace the address 198.19.0.NUMBER, and reaches the other ends through sockets in FOLDER.
+gives its network namespace the address 198.19.0.NUMBER, and reaches the other ends through
+sockets in FOLDER. It needs root.
 """
 
 import contextlib
