@@ -52,6 +52,12 @@ const SENT_BYTE: f64 = 4.0;
 const MANY_WORKERS: f64 = 64.0;
 /// A worker passes a broadcast on to so many others, and their tasks wait for that.
 const COPIES_PASSED_ON: f64 = 2.0;
+/// That takes one of its cores. Its other slots only wait for the bytes to come, for this share of the time.
+const WAIT_FOR_A_COPY: f64 = 0.25;
+/// However few its rows, a shuffle waits for the slowest of its holders and relays: so long for each worker
+/// beyond a few, up to the second number. journal/walls-in-plans.md has the measurements.
+const WAIT_FOR_A_HOLDER: f64 = 4e6;
+const MOST_HOLDERS_AWAITED: f64 = 256.0;
 
 /// A table of up to this many bytes stays in a core's caches.
 const CACHED: f64 = 4e6;
@@ -122,6 +128,19 @@ impl Costs {
         COPIES_PASSED_ON * self.sent(rows, width)
     }
 
+    /// How many tasks at once would share this much `work`.
+    fn tasks_at_once(&self, work: f64) -> f64 {
+        (work / SMALLEST_TASK).clamp(1.0, self.widest(work).min(self.slots()) as f64)
+    }
+
+    /// What the slots lose in waiting for a shuffle that is so much `work`. In a crowd, other queries use them.
+    fn shuffle_delay(&self, work: f64) -> f64 {
+        let tasks = self.tasks_at_once(work);
+        let holders = tasks.min(f64::from(self.capacity.workers)).min(MOST_HOLDERS_AWAITED);
+        let crowding = (f64::from(self.capacity.queries) / FEW_QUERIES).max(1.0);
+        tasks * (holders - FEW_WORKERS).max(0.0) * WAIT_FOR_A_HOLDER / crowding
+    }
+
     /// The cost of bringing the sides together and matching them, but not of the output.
     pub fn join(&self, strategy: Strategy, probe: Input, build: Input, marked: bool) -> f64 {
         let written = write(build.rows, build.width) * (1.0 - build.stored);
@@ -129,17 +148,17 @@ impl Costs {
         let fetched = read(probe.rows, probe.width) * probe.stored;
         match strategy {
             Strategy::Broadcast => {
-                let work = scan(probe.rows, probe.width);
-                let tasks = (work / SMALLEST_TASK).clamp(1.0, self.widest(work) as f64);
+                let tasks = self.tasks_at_once(scan(probe.rows, probe.width));
                 // While a worker builds its copy, its other slots have little to do.
                 let copies =
                     tasks.min(f64::from(self.capacity.workers + self.capacity.slots) / 2.0);
                 let misses = (build.rows * (16.0 + build.width) / CACHED).max(1.0).log2();
                 let settling =
                     if marked { moved(build.rows.min(probe.rows), 8.0) + table } else { 0.0 };
-                let copy = table + self.passed_on(build.rows, build.width);
-                let copied =
-                    if build.is_broadcast && build.is_aligned { 0.0 } else { copy * copies };
+                let receivers = copies.min(f64::from(self.capacity.workers));
+                let passing = receivers + (copies - receivers) * WAIT_FOR_A_COPY;
+                let copied = table * copies + self.passed_on(build.rows, build.width) * passing;
+                let copied = if build.is_broadcast && build.is_aligned { 0.0 } else { copied };
                 written + fetched + copied + probe.rows * (3.0 + 1.5 * misses) + settling
             }
             Strategy::Shuffle => {
@@ -149,7 +168,9 @@ impl Costs {
                 let again = moved(build.rows, build.width) * again;
                 let shuffled = if probe.is_aligned { 1.0 - probe.stored } else { 1.0 };
                 let shuffled = moved(probe.rows, probe.width) * shuffled;
-                written + fetched + again + table + shuffled + sent + probe.rows * 5.0
+                let delay = self
+                    .shuffle_delay(scan(probe.rows, probe.width) + scan(build.rows, build.width));
+                written + fetched + again + table + shuffled + sent + delay + probe.rows * 5.0
             }
             // The least that it costs. [`Self::in_place`] adds what depends on the rows and their order.
             Strategy::InPlace => {
