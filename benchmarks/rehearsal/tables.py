@@ -59,7 +59,7 @@ def _slow_the_dimensions(tables: dict[str, Description]) -> None:
 
 def _stretched(table: Description, factor: float, sample: Path) -> Description:
     rows = round(table["rows"] * factor ** table["growth"])
-    columns = [_stretched_column(it, factor, rows) for it in table["columns"]]
+    columns = [_stretched_column(it, factor) for it in table["columns"]]
     return table | {
         "scale": THIN_SCALE * factor,
         "rows": rows,
@@ -68,9 +68,8 @@ def _stretched(table: Description, factor: float, sample: Path) -> Description:
     }
 
 
-def _stretched_column(column: Description, factor: float, rows: int) -> Description:
-    distinct = max(1, min(rows, column["distinct"] * factor ** column["growth"]))
-    full = column | {"distinct": distinct}
+def _stretched_column(column: Description, factor: float) -> Description:
+    full = column | {"distinct": max(1, column["distinct"] * factor ** column["growth"])}
     if column["range"]:
         least, most = column["range"]
         times = min(factor ** column["range_growth"], 2**62 / max(1, most - least))

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
-use datafusion::arrow::array::{ArrayRef, BinaryArray, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{ArrayRef, BinaryArray, RecordBatch, RecordBatchOptions, new_null_array};
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use parking_lot::Mutex;
@@ -84,7 +84,11 @@ impl Fleet {
                 (vec![Arc::new(BinaryArray::from_iter_values(encoded?)) as ArrayRef], files.len())
             }
             _ => {
-                let zero = |&id| ScalarValue::new_default(program.data_type(id)?)?.to_array();
+                // An unconstrained numeric is a struct of one text, which must not be empty.
+                let zero = |&id| match program.data_type(id)? {
+                    nested if nested.is_nested() => Ok(new_null_array(nested, 1)),
+                    flat => ScalarValue::new_default(flat)?.to_array(),
+                };
                 (sink.columns.iter().map(zero).collect::<Result<_, _>>()?, 1)
             }
         };

@@ -80,10 +80,28 @@ impl Flow {
 
     /// Keeps the rows whose `column` is among the values of `key` in all the rows of `side`.
     pub fn keep_keys_of(&mut self, column: ColumnId, side: &Self, key: ColumnId) {
-        let keys = side.distinct([key], Column::keys).min(side.rows);
+        let (keys, own) = (side.distinct([key], Column::keys).min(side.rows), self.column(column));
+        // The share of an ordered column's rows that pass is the whole table's, in every part of it.
+        if !own.is_ordered && !own.span.meets(side.column(key).span) {
+            self.rows = 0.0;
+        }
         if let Some(own) = self.columns.get_mut(&column).filter(|own| own.keys() > keys) {
             self.rows *= keys / own.keys();
             (own.distinct, own.is_computed) = (keys.max(1.0), false);
+        }
+    }
+
+    /// Keeps the rows whose `column` lies in `span`. Its values are taken to be spread evenly.
+    pub fn keep_range(&mut self, column: ColumnId, span: Span) {
+        let Some(own) = self.columns.get_mut(&column).filter(|it| it.span != Span::ALL) else {
+            return;
+        };
+        let both = Span { least: own.span.least.max(span.least), most: own.span.most.min(span.most) };
+        let share = if own.span.meets(span) { both.room() / own.span.room() } else { 0.0 };
+        self.rows *= share;
+        own.span = both;
+        if !own.is_ordered {
+            own.distinct = (own.distinct * share).max(1.0);
         }
     }
 

@@ -3,6 +3,7 @@
 //! A scan's filters really run, once for each query, on the thin rows of its table. Everything after
 //! them is [arithmetic](crate::flow).
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,9 +43,27 @@ const ROWS_A_PAGE: f64 = 2048.0;
 pub struct PretendedQuery {
     pub program: Program,
     tables: Arc<Tables>,
-    /// Which thin rows pass each list of filters.
-    passing: Mutex<HashMap<Vec<ExprId>, BooleanBuffer>>,
+    passing: Mutex<HashMap<Vec<ExprId>, Arc<Passing>>>,
     exchanges: Mutex<HashMap<ExchangeId, Written>>,
+}
+
+/// The thin rows that pass a list of filters.
+struct Passing {
+    rows: BooleanBuffer,
+    /// They are too few to tell where in the table the others would be.
+    is_rare: bool,
+    /// From the first to the last, as shares of the way through the table.
+    way: Range<f64>,
+}
+
+impl Passing {
+    fn new(rows: BooleanBuffer) -> Self {
+        let is_rare = rows.count_set_bits() <= FEWEST_THIN_ROWS;
+        let share = |row: usize| row as f64 / rows.len() as f64;
+        let ends = rows.set_indices().minmax().into_option().filter(|_| !is_rare);
+        let way = ends.map_or(0.0..1.0, |(first, last)| share(first)..share(last + 1));
+        Self { rows, is_rare, way }
+    }
 }
 
 /// What all tasks have written to an exchange.
@@ -110,22 +129,37 @@ impl PretendedQuery {
         Ok(Ok(finished))
     }
 
+    fn passing(&self, scan: &Scan, table: &FullTable) -> Arc<Passing> {
+        let mut known = self.passing.lock();
+        let passing = known.entry(scan.filters.clone()).or_insert_with(|| {
+            let usual = |_| rand::random_bool(USUAL_SELECTIVITY);
+            let usual = |_| (0..FEWEST_THIN_ROWS).map(usual).collect();
+            Arc::new(Passing::new(self.filter(scan, table).unwrap_or_else(usual)))
+        });
+        passing.clone()
+    }
+
+    /// The part of `way` in which rows may pass the scan's filters.
+    fn narrowed(&self, scan: &Scan, table: &FullTable, way: Range<f64>) -> Range<f64> {
+        if scan.filters.is_empty() {
+            return way;
+        }
+        let Range { start, end } = self.passing(scan, table).way;
+        way.start.clamp(start, end)..way.end.clamp(start, end)
+    }
+
     /// The share of the rows in this part of the table that pass the scan's filters.
     fn selectivity(&self, scan: &Scan, table: &FullTable, way: &Range<f64>) -> f64 {
         if scan.filters.is_empty() {
             return 1.0;
         }
-        let mut known = self.passing.lock();
-        let passing = known.entry(scan.filters.clone()).or_insert_with(|| {
-            let usual = |_| rand::random_bool(USUAL_SELECTIVITY);
-            self.filter(scan, table).unwrap_or_else(|_| (0..FEWEST_THIN_ROWS).map(usual).collect())
-        });
+        let Passing { rows: passing, is_rare, .. } = &*self.passing(scan, table);
         let all = passing.len();
         let length = (((way.end - way.start) * all as f64) as usize).max(FEWEST_THIN_ROWS).min(all);
         let middle = (way.start.midpoint(way.end) * all as f64) as usize;
         let near = passing.slice(middle.saturating_sub(length / 2).min(all - length), length);
         let share = near.count_set_bits() as f64 / length.max(1) as f64;
-        let is_rare = share == 0.0 && passing.set_indices().nth(FEWEST_THIN_ROWS).is_none();
+        let is_rare = share == 0.0 && *is_rare;
         if is_rare { ROWS_OF_A_RARE_VALUE / (table.rows as f64).max(1000.0) } else { share }
     }
 
@@ -184,13 +218,22 @@ impl Pretending<'_> {
                 Piece::Blocks(piece) => blocks.push(piece.clone()),
             }
         }
+        let mut steps = task.fragment.steps.iter().peekable();
         let (mut flow, way) = match &task.fragment.source {
-            Source::Scan(scan) => self.scan(scan, &files)?,
+            Source::Scan(scan) => {
+                // A filter that can fail stands above its scan, and the thin rows judge it all the same.
+                let mut scan = Cow::Borrowed(scan);
+                while let Some(Step::Apply(Operator::Filter(filter))) = steps.peek() {
+                    scan.to_mut().filters.push(*filter);
+                    steps.next();
+                }
+                self.scan(&scan, &files)?
+            }
             _ => (self.read(&blocks), 0.0),
         };
         self.finished.counts.source += whole(flow.rows);
         let groups = blocks.iter().map(|it| share_of(&it.selection)).fold(0.0, f64::max);
-        for step in &task.fragment.steps {
+        for step in steps {
             match step {
                 Step::Join(join) => self.join(task, join, &mut flow, way)?,
                 Step::Apply(operator) => self.apply(task, operator, &mut flow, groups),
@@ -217,6 +260,15 @@ impl Pretending<'_> {
         });
         let mut flow = columns_of(scan, table, &table.way(&first.positions()));
         flow.rows = passing.sum();
+        if !self.is_lookup {
+            let ways = pieces.iter().map(|it| table.way(&it.positions()));
+            let ways = Vec::from_iter(ways.map(|way| self.query.narrowed(scan, table, way)));
+            for (at, id) in &scan.fields {
+                if let Some((full, own)) = table.columns.get(*at).zip(flow.columns.get_mut(id)) {
+                    own.span = ways.iter().map(|way| full.span(way)).fold(Span::NONE, Span::and);
+                }
+            }
+        }
         let share = scanned / table.rows as f64;
         if self.is_lookup {
             let sides = scan.runtime_filters.iter().map(|filter| {
@@ -240,6 +292,7 @@ impl Pretending<'_> {
         for filter in &scan.runtime_filters {
             flow.keep_keys_of(filter.column, &self.whole_side(&filter.side), filter.key);
         }
+        scan.key_ranges.iter().for_each(|&(column, span)| flow.keep_range(column, span));
     }
 
     /// The task has read this `share` of its own table.
@@ -386,9 +439,11 @@ impl Pretending<'_> {
         let Written { all, hot, .. } = exchanges.entry(sink.exchange).or_default();
         all.rows += output.size.rows.0 as f64;
         for &id in &sink.columns {
-            let Column { span, .. } = flow.column(id);
-            let known = all.columns.entry(id).or_insert_with(|| flow.column(id));
-            known.span = known.span.and(span);
+            let unseen = || Column { span: Span::NONE, ..flow.column(id) };
+            let known = all.columns.entry(id).or_insert_with(unseen);
+            if output.size.rows.0 > 0 {
+                known.span = known.span.and(flow.column(id).span);
+            }
         }
         output.hot_keys.iter().for_each(|it| *hot.entry(it.0).or_default() += it.1.0 as f64);
         if sink.layout == Layout::Hashed(Vec::new()) {

@@ -72,6 +72,7 @@ impl Tables {
             let sample = concat_batches(&schema, &reader.build()?.collect::<Result<Vec<_>, _>>()?)?;
             for (column, values) in table.columns.iter_mut().zip(sample.columns()) {
                 column.thin_span = zones::of_array(values).ok();
+                column.distinct = column.distinct.min(table.rows.max(1) as f64);
             }
             table.sample = Some(sample);
         }
