@@ -1,6 +1,6 @@
 //! What is believed about the values of one column, and how that carries through expressions.
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -69,6 +69,10 @@ impl Profile {
         let mut profile = Self::of_type(values.data_type()).at_most(rows);
         profile.null_share = values.logical_null_count() as f64 / rows;
         profile.distinct = profile.limit;
+        if let Some(texts) = values.as_string_view_opt() {
+            let bytes = texts.views().inner().len() + texts.total_buffer_bytes_used();
+            profile.width = profile.width.max(bytes as f64 / rows);
+        }
         profile
     }
 
