@@ -2,7 +2,7 @@
 
 use pivotwell_protocol::{Bytes, Settings, ShuffleRoute, Strategy};
 
-use crate::in_place::Alignment;
+use crate::in_place::{Alignment, HotKey};
 
 /// The cluster, as far as a plan depends on it.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -206,12 +206,22 @@ impl Costs {
         let shuffled =
             scan(build.rows, build.width) + self.join(Strategy::Shuffle, rest, build, marked);
         let in_part = alignment.ordered_share * whole(alignment.ordered_excess_rows) + shuffled;
-        // One task reads all build rows of a hot key, while the other slots may have to wait for it.
-        let hot =
-            scan(alignment.hot_key_rows, build.width) + index(alignment.hot_key_rows, build.width);
-        let cost =
-            whole(alignment.excess_rows).min(in_part / WORTHWHILE) + hot * self.slots() as f64;
+        let slice = Input { rows: probe.rows / chunks, ..probe };
+        let hot = alignment.hot_key.map_or(0.0, |it| self.hot_key_in_place(it, slice, build));
+        let cost = whole(alignment.excess_rows).min(in_part / WORTHWHILE) + hot;
         (cost < to_beat).then_some(cost)
+    }
+
+    /// What a `hot` key of the `build` side adds to a join in place. One `slice` of the probe side has it.
+    fn hot_key_in_place(&self, hot: HotKey, slice: Input, build: Input) -> f64 {
+        let (reading, slots) = (scan(hot.rows, build.width), self.slots() as f64);
+        if hot.is_set_aside(self) {
+            let rest = Input { rows: hot.rows.min(build.rows), ..build };
+            reading + self.join(Strategy::Shuffle, rest, slice, false) + RESTART * slots
+        } else {
+            // One task reads all of its rows, while the other slots may have to wait for it.
+            (reading + index(hot.rows, build.width)) * slots
+        }
     }
 
     pub fn may_broadcast(&self, build: Input) -> bool {

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
-use datafusion::arrow::array::{ArrayRef, BinaryArray, RecordBatch, RecordBatchOptions, new_null_array};
+use datafusion::arrow::array::{
+    ArrayRef, BinaryArray, RecordBatch, RecordBatchOptions, new_null_array,
+};
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use parking_lot::Mutex;

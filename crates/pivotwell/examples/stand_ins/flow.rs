@@ -96,7 +96,8 @@ impl Flow {
         let Some(own) = self.columns.get_mut(&column).filter(|it| it.span != Span::ALL) else {
             return;
         };
-        let both = Span { least: own.span.least.max(span.least), most: own.span.most.min(span.most) };
+        let both =
+            Span { least: own.span.least.max(span.least), most: own.span.most.min(span.most) };
         let share = if own.span.meets(span) { both.room() / own.span.room() } else { 0.0 };
         self.rows *= share;
         own.span = both;

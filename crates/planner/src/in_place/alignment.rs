@@ -8,6 +8,7 @@ use pivotwell_protocol::{ColumnId, FieldId, JoinKind, Side, Span, Strategy};
 use pivotwell_snapshot::{FileTree, Wanted};
 
 use super::build_tables::positions_with_keys;
+use super::overfetch::ROWS_OF_A_RESTART;
 use super::{TableRead, passed_on};
 use crate::cost::{Costs, Input};
 use crate::estimates::Estimates;
@@ -40,8 +41,24 @@ pub struct Alignment {
     /// The share of the probe side that lines up about as well as its best part, and that part's excess.
     pub ordered_share: f64,
     pub ordered_excess_rows: f64,
-    /// The most build rows that a single task must read because they may all have one key.
-    pub hot_key_rows: f64,
+    /// The key of which a single task must read the most build rows.
+    pub hot_key: Option<HotKey>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct HotKey {
+    pub key: Span,
+    /// The rows that may have it, and those of the whole table.
+    pub rows: f64,
+    pub table_rows: f64,
+}
+
+impl HotKey {
+    /// Whether its task would keep all other slots waiting for longer than a pivot takes. Its slice is then
+    /// [set aside](super::set_aside) before it reads anything.
+    pub fn is_set_aside(&self, costs: &Costs) -> bool {
+        self.rows > self.table_rows / costs.slots() as f64 + ROWS_OF_A_RESTART
+    }
 }
 
 /// By the probe's and the build's column. An entry depends only on the two snapshots, so copies of a
@@ -90,7 +107,7 @@ impl<'a> ScanColumn<'a> {
     }
 
     /// A key that fills many sections is at an end of a span in each of them.
-    fn hot_key_rows(&self) -> f64 {
+    fn hot_key(&self) -> Option<HotKey> {
         let places = (self.scan.rows.with(self.files().positions().into()).row_groups_in_order()
             as u64)
             .clamp(1, PLACES_FOR_HOT_KEYS);
@@ -102,10 +119,14 @@ impl<'a> ScanColumn<'a> {
         let repeated = BTreeSet::from_iter(
             spans.windows(2).flat_map(|pair| &ends(&pair[0]) & &ends(&pair[1])),
         );
-        let each =
-            repeated.into_iter().map(|key| self.rows_around(&[Span { least: key, most: key }]));
-        // Any key may lie in two neighbouring row groups.
-        (each.fold(0.0, f64::max) - 2.0 * self.scan.rows.rows_a_row_group()).max(0.0)
+        let table_rows = self.files().summary().rows.0 as f64;
+        let each = repeated.into_iter().map(|key| {
+            let key = Span { least: key, most: key };
+            // Any key may lie in two neighbouring row groups.
+            let rows = self.rows_around(&[key]) - 2.0 * self.scan.rows.rows_a_row_group();
+            HotKey { key, rows, table_rows }
+        });
+        each.filter(|it| it.rows > 0.0).max_by(|a, b| a.rows.total_cmp(&b.rows))
     }
 }
 
@@ -168,7 +189,7 @@ impl Estimates {
                 excess_rows: mean(&each),
                 ordered_share: ordered.len() as f64 / PLACES as f64,
                 ordered_excess_rows: mean(&ordered),
-                hot_key_rows: build.hot_key_rows(),
+                hot_key: build.hot_key(),
             }
         }))
     }

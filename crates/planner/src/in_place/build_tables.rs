@@ -39,6 +39,8 @@ pub struct BuildTable {
     wanted: Wanted,
     /// `None` if the probe key may have any value.
     probe_key: Option<KeyOrigin>,
+    /// A key with too many rows for one task.
+    hot_key: Option<Span>,
 }
 
 /// The column of a table whose bounds hold every value of a probe key.
@@ -55,6 +57,7 @@ impl BuildTable {
     pub fn new(
         join: JoinId,
         (probe_key, build): (ColumnId, ScanColumn<'_>),
+        hot_key: Option<Span>,
         pipeline: &Pipeline,
         estimates: &Estimates,
     ) -> Self {
@@ -64,6 +67,7 @@ impl BuildTable {
             key: build.field,
             wanted: estimates.wanted(build.scan),
             probe_key: KeyOrigin::of(probe_key, pipeline, estimates),
+            hot_key,
         }
     }
 
@@ -177,8 +181,8 @@ impl BuildTables {
 
     /// For the slice that reads these `positions` of `scan`, or that reads an exchange.
     ///
-    /// Where the files are too many for one task, it is given none, and so fails at its first key. It is
-    /// then set aside. A slice that has committed before must keep its fragment, so a join that it has
+    /// Where the files are too many for one task, or may have the hot key, it is given none, and so fails at
+    /// its first key. It is then set aside. A slice that has committed before must keep its fragment, so a join that it has
     /// `refused` is given the whole table.
     pub fn files_for(
         &self,
@@ -206,7 +210,9 @@ impl BuildTables {
             let room = files
                 .pieces(met.ranges())
                 .try_fold(LONGEST_ORDER, |room, piece| room.checked_sub(order_bytes(piece.entry)));
-            if room.is_none() && !is_refused {
+            let is_hot =
+                table.follows_the_slice() && table.hot_key.is_some_and(|key| key.meets_any(&keys));
+            if (room.is_none() || is_hot) && !is_refused {
                 (keys, met) = Default::default();
             }
             let pieces = files.pieces(met.ranges()).map(|piece| {

@@ -16,7 +16,7 @@ const ROW_GROUPS: f64 = 2.0;
 const FEW_ROWS: f64 = 100_000.0;
 /// A slot reads about so many in the time that it takes to start the stages of a shuffle. In a large
 /// cluster that is far more than its share of most tables.
-const ROWS_OF_A_RESTART: f64 = 2_000_000.0;
+pub(super) const ROWS_OF_A_RESTART: f64 = 2_000_000.0;
 
 /// What the slices of one stage have read of one build table.
 #[derive(Clone, Debug)]

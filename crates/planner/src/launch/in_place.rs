@@ -1,6 +1,6 @@
 //! Adds a join in place to the pipelines of its probe side. There is no build side to wait for.
 
-use pivotwell_protocol::{Error, InPlace, Rows, Side, Source, Step};
+use pivotwell_protocol::{Error, InPlace, JoinStrategy, Rows, Side, Source, Step};
 
 use super::demand::Demand;
 use crate::cost::{self, CHUNK_ROWS};
@@ -55,7 +55,10 @@ impl Planner {
         let estimates = &self.estimates;
         let read = TableRead::of(&join.build, estimates)?;
         let keys = read.keys(&join.keys, estimates);
-        let best = (keys.len() > 1).then(|| estimates.best_aligned_key(join)).flatten();
+        let is_chosen = self.settings.join_strategy == JoinStrategy::Auto && self.costs.adaptive;
+        let best =
+            (keys.len() > 1 || is_chosen).then(|| estimates.best_aligned_key(join)).flatten();
+        let hot_key = best.and_then(|it| it.1.hot_key).filter(|it| it.is_set_aside(&self.costs));
         let key = best.map(|it| it.0).or(keys.first().copied())?;
 
         // What is needed of each operator's output, from the top down, and last of the scan.
@@ -92,7 +95,7 @@ impl Planner {
         let width = estimates.width(&step.build.columns);
         pipeline.work +=
             fetched_a_row * build.work + cost::index(pipeline.flow * built_a_row, width);
-        let table = BuildTable::new(join.id, key, pipeline, estimates);
+        let table = BuildTable::new(join.id, key, hot_key.map(|it| it.key), pipeline, estimates);
         pipeline.build_tables.push(table);
         pipeline.join(step, fanout, estimates);
         Some(())
