@@ -48,6 +48,10 @@ QUERIES = {
     "extremes": "SELECT o.service, min(b.amount), max(b.reference), bool_and(b.paid),"
     f" bool_or(b.paid), bit_or(b.kind), min(o.note) {FULL} GROUP BY 1",
     "both sides in a call": f"SELECT sum(o.weight * b.kind), count(*) {INNER}",
+    "a product": "SELECT o.service, sum(o.weight * b.amount), sum(b.amount * -o.id),"
+    f" sum(b.amount::numeric(24, 2) * o.weight), count(*) {FULL} GROUP BY 1",
+    "a product in a chain": f"SELECT sum(b.amount * n.pages), sum(o.weight * b.amount) {LEFT}"
+    " LEFT JOIN notes n ON n.kind = b.kind",
     "a residual": f"SELECT o.note, {TOTALS} {LEFT} AND b.kind <> o.service GROUP BY 1",
     "distinct calls": "SELECT o.service, count(DISTINCT b.kind), sum(DISTINCT o.weight),"
     f" sum(b.amount) {INNER} GROUP BY 1",
@@ -150,6 +154,14 @@ def test_repeated_keys_move_the_aggregate_before_any_pair_is_made(servers, sampl
     run = client.run(sql, timeout_seconds=30, sampling=sampling)
     assert sorted(run.rows) == sorted(client.run(BY_HAND).rows)
     assert reason in run.pivots("aggregate_early")[0].reason
+
+
+def test_a_sum_of_products_makes_no_pairs(servers):
+    client, _ = servers
+    sql = "SELECT sum(a.id::numeric(9, 1) * b.id) FROM many a JOIN many b USING (customer)"
+    run = client.run(sql, timeout_seconds=30)
+    assert run.rows == [(sum(sum(range(it, 300001, 10)) ** 2 for it in range(1, 11)),)]
+    assert run.pivots("aggregate_early")
 
 
 def test_one_busy_key_moves_it_once_its_pairs_are_counted(servers):

@@ -236,9 +236,11 @@ impl Estimates {
                 .collect(),
             Operator::PartialAggregate(aggregate) => {
                 let arguments = aggregate.calls.iter().flat_map(|call| {
-                    let Weighting { weights, reads_states, .. } = &call.weighting;
+                    let Weighting { weights, reads_states, factor, .. } = &call.weighting;
                     let own = if *reads_states { call.states.clone() } else { read(call.call) };
-                    own.into_iter().chain(weights.iter().copied())
+                    own.into_iter()
+                        .chain(weights.iter().copied())
+                        .chain(factor.map(read).unwrap_or_default())
                 });
                 aggregate.keys.iter().copied().chain(arguments).collect()
             }

@@ -250,6 +250,16 @@ pub struct CallTraits {
     pub has_portable_states: bool,
     /// It ignores a row in which all columns are NULL.
     pub skips_nulls: bool,
+    /// Set if it is an exact sum of a product, so that either factor can be summed first.
+    pub factors: Option<[Factor; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Factor {
+    /// It is NULL where all of its columns are.
+    pub value: ExprId,
+    /// A call that sums only this factor, and has states of the same types.
+    pub call: ExprId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -293,6 +293,8 @@ pub struct Weighting {
     pub weights: Vec<ColumnId>,
     /// A partial aggregate reads the call's `states` in place of its arguments. NULL states are empty.
     pub reads_states: bool,
+    /// The call sums a product, and the states that it reads are sums of the other factor. It multiplies them by this one.
+    pub factor: Option<ExprId>,
     /// A final aggregate yields the call's `states` in place of its `output`. They depend only on the
     /// group's rows, and not on their order.
     pub keeps_states: bool,

@@ -223,17 +223,41 @@ impl<const CARRIES: usize> Scalable for IntegerSum<CARRIES> {
     fn multiply(&mut self, copies: u64) -> Result<()> {
         let overflow = || raise(out_of_range("numeric value"));
         let count = { self.count }.checked_mul(copies).ok_or_else(overflow)?;
-        if let Some(sum) = self.narrow().and_then(|sum| sum.checked_mul(copies.into())) {
-            (self.sum, self.count) = (sum, count);
-            return Ok(());
-        }
-        let product = ((BigInt::from(self.carries()) << 128) + { self.sum }) * copies;
-        let carries: BigInt = (&product + (BigInt::from(1) << 127)) >> 128;
-        let sum = i128::try_from(product - (&carries << 128)).map_err(|_| overflow())?;
-        let carries = i64::try_from(carries).ok().filter(|&it| it == 0 || CARRIES > 0);
-        *self = Self { sum, count, carries: [carries.ok_or_else(overflow)?; CARRIES] };
+        let (sum, carries) = product(self.sum, self.carries(), copies.into(), CARRIES > 0)?;
+        *self = Self { sum, count, carries: [carries; CARRIES] };
         Ok(())
     }
+}
+
+/// A `sum` and its `carries`, times `factor`.
+fn product(sum: i128, carries: i64, factor: i128, may_carry: bool) -> Result<(i128, i64)> {
+    if let Some(product) = sum.checked_mul(factor).filter(|_| carries == 0) {
+        return Ok((product, 0));
+    }
+    let product = ((BigInt::from(carries) << 128) + sum) * factor;
+    let carries: BigInt = (&product + (BigInt::from(1) << 127)) >> 128;
+    let sum = i128::try_from(product - (&carries << 128)).ok();
+    let carries = i64::try_from(carries).ok().filter(|&it| it == 0 || may_carry);
+    sum.zip(carries).ok_or_else(|| raise(out_of_range("numeric value")))
+}
+
+/// The `states` of sums, each times the digits of its factor. Where either is NULL, so is the state.
+pub fn times_factors(states: &[ArrayRef], factors: &ArrayRef) -> Result<Vec<ArrayRef>> {
+    let [sums, factors] = [&states[0], factors].map(|it| it.as_primitive::<Decimal128Type>());
+    let carries = states.get(1).map(|it| it.as_primitive::<Int64Type>());
+    let nulls = NullBuffer::union(sums.nulls(), factors.nulls());
+    let products = (0..sums.len()).map(|row| {
+        if nulls.as_ref().is_some_and(|it| it.is_null(row)) {
+            return Ok((0, 0));
+        }
+        let carried = carries.map_or(0, |it| it.value(row));
+        product(sums.value(row), carried, factors.value(row), carries.is_some())
+    });
+    let (products, carried): (Vec<_>, Vec<_>) = products.collect::<Result<_>>()?;
+    let mut states: Vec<ArrayRef> =
+        vec![Arc::new(Decimal128Array::new(products.into(), nulls).with_data_type(STATE))];
+    states.extend(carries.map(|_| Arc::new(Int64Array::from(carried)) as ArrayRef));
+    Ok(states)
 }
 
 #[cfg(test)]

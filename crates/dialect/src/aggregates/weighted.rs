@@ -19,7 +19,7 @@ use datafusion::physical_expr::{GroupsAccumulatorAdapter, PhysicalExpr};
 use super::accumulate::{self, Call, Scalable};
 use super::counts::Count;
 use super::floats::FloatSum;
-use super::integers::{IntegerSum, SAFE_DIGITS};
+use super::integers::{IntegerSum, SAFE_DIGITS, times_factors};
 use super::numerics::NumericSum;
 use super::{Exactly, Kind, is_long};
 use crate::error::{out_of_range, raise};
@@ -55,7 +55,8 @@ impl Copies {
 }
 
 /// `call` over rows that count as often as the product of their `weights` says. If it is given `states`,
-/// it merges those in place of its arguments. Its own states are those of `call`, which is bound to `read`.
+/// it merges those in place of its arguments, times the digits of a decimal that may follow them. Its own
+/// states are those of `call`, which is bound to `read`.
 pub fn weighted(
     (call, read): (Arc<AggregateFunctionExpr>, &SchemaRef),
     states: Option<Arguments>,
@@ -66,7 +67,9 @@ pub fn weighted(
     if own.multiplier.is_none() && !weights.is_empty() {
         return internal_err!("{} cannot be given weights", call.fun().name());
     }
-    let own = Weighted { reads_states: states.is_some(), weights: weights.len(), ..own };
+    let has_factor = states.as_ref().map_or(0, Vec::len) > call.state_fields()?.len();
+    let own =
+        Weighted { reads_states: states.is_some(), has_factor, weights: weights.len(), ..own };
     own.bind([states.unwrap_or_else(|| call.expressions()), weights].concat(), input)
 }
 
@@ -157,6 +160,8 @@ struct Weighted {
     /// `None` if copies change nothing.
     multiplier: Option<Arc<Multiplier>>,
     reads_states: bool,
+    /// The states are followed by a factor.
+    has_factor: bool,
     /// So many of its last arguments are weights.
     weights: usize,
     keeps_states: bool,
@@ -165,7 +170,7 @@ struct Weighted {
 
 impl PartialEq for Weighted {
     fn eq(&self, other: &Self) -> bool {
-        let shape = |it: &Self| (it.reads_states, it.weights, it.keeps_states);
+        let shape = |it: &Self| (it.reads_states, it.has_factor, it.weights, it.keeps_states);
         self.call == other.call && shape(self) == shape(other)
     }
 }
@@ -186,6 +191,7 @@ impl Weighted {
             call,
             multiplier,
             reads_states: false,
+            has_factor: false,
             weights: 0,
             keeps_states: false,
             signature,
@@ -299,9 +305,10 @@ impl GroupsAccumulator for Groups {
         filter: Option<&BooleanArray>,
     ) -> Result<Vec<ArrayRef>> {
         let (own, weights) = values.split_at(values.len() - self.own.weights);
-        let states = match self.own.reads_states {
-            true => own.to_vec(),
-            false => self.merged.convert_to_state(own, filter)?,
+        let states = match own {
+            [states @ .., factors] if self.own.has_factor => times_factors(states, factors)?,
+            states if self.own.reads_states => states.to_vec(),
+            arguments => self.merged.convert_to_state(arguments, filter)?,
         };
         if weights.is_empty() && states[0].null_count() == 0 {
             return Ok(states);

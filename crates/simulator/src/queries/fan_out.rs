@@ -9,7 +9,7 @@ use crate::Random;
 
 /// Every simulated call is a sum or a count.
 pub(super) const SUM: CallTraits =
-    CallTraits { counts_copies: true, has_portable_states: true, skips_nulls: true };
+    CallTraits { counts_copies: true, has_portable_states: true, skips_nulls: true, factors: None };
 /// So few that a query can run out of them.
 const WEIGHTS: usize = 3;
 const MOST_ROWS: usize = 150;

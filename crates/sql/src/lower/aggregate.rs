@@ -97,6 +97,7 @@ impl Lowering {
             definitions.exprs[call.index()].terms = super::terms::of_call(expr, &input);
         }
         let is_percentile = matches!(Narrower::of(&physical, 1.0), Ok(Some(_)));
+        self.define_factors(call, expr)?;
         Ok(AggregateCall {
             call,
             states,

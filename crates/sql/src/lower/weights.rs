@@ -1,12 +1,13 @@
 //! Tells the planner what it needs in order to group a side of a join before an aggregate above it.
 
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::count;
-use datafusion::logical_expr::{Expr, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use pivotwell_dialect::Copies;
-use pivotwell_planner::query::CallTraits;
+use pivotwell_planner::query::{CallTraits, Factor};
+use pivotwell_protocol::ExprId;
 
 use super::Lowering;
 use crate::selectivity::Profile;
@@ -23,13 +24,64 @@ impl Lowering {
         }
         let (call, _) = definitions.expr(&count(lit(1_i64)))?;
         definitions.exprs[call.index()].text = "count(*)".into();
-        definitions.exprs[call.index()].call =
-            Some(CallTraits { counts_copies: true, has_portable_states: true, skips_nulls: false });
+        definitions.exprs[call.index()].call = Some(CallTraits {
+            counts_copies: true,
+            has_portable_states: true,
+            skips_nulls: false,
+            factors: None,
+        });
         for _ in 0..WEIGHTS {
             let bigint = &DataType::Int64;
             let id = definitions.column("weight", bigint, Profile::of_type(bigint))?;
             definitions.columns[id.index()].weight_call = Some(call);
         }
+        Ok(())
+    }
+
+    /// If the call `id` sums a product of decimals, which is exact, notes how each factor can be summed alone.
+    pub(super) fn define_factors(&mut self, id: ExprId, written: &Expr) -> Result<()> {
+        let definitions = &mut self.definitions;
+        let (Expr::AggregateFunction(call), Some(traits)) =
+            (written, definitions.exprs[id.index()].call)
+        else {
+            return Ok(());
+        };
+        let [Expr::BinaryExpr(BinaryExpr { left, op: Operator::Multiply, right })] =
+            &call.params.args[..]
+        else {
+            return Ok(());
+        };
+        let is_plain =
+            call.func.name() == "sum" && traits.counts_copies && call.params.filter.is_none();
+        if !self.has_joins
+            || !is_plain
+            || ![left, right].iter().all(|it| is_null_without_values(it))
+        {
+            return Ok(());
+        }
+        let unit = |factor: &Expr| match definitions.type_of(factor)? {
+            DataType::Decimal128(digits, scale) => {
+                Result::<_>::Ok(Some((lit(ScalarValue::Decimal128(Some(1), digits, scale)), scale)))
+            }
+            _ => Ok(None),
+        };
+        let (Some(left_unit), Some(right_unit)) = (unit(left)?, unit(right)?) else {
+            return Ok(());
+        };
+        if !matches!(definitions.type_of(&call.params.args[0])?, DataType::Decimal128(_, scale) if scale == left_unit.1 + right_unit.1)
+        {
+            return Ok(());
+        }
+        // Times the other's last place, a factor keeps its digits and gets the type of the product.
+        let mut factor = |value: &Expr, other_unit: Expr| {
+            let mut alone = call.clone();
+            alone.params.args = vec![value.clone() * other_unit];
+            let (call, _) = definitions.expr(&Expr::AggregateFunction(alone))?;
+            definitions.exprs[call.index()].call = Some(traits);
+            Result::<_>::Ok(Factor { value: definitions.expr(value)?.0, call })
+        };
+        let factors = Some([factor(left, right_unit.0)?, factor(right, left_unit.0)?]);
+        definitions.exprs[id.index()].call = Some(CallTraits { factors, ..traits });
         Ok(())
     }
 }
@@ -54,6 +106,7 @@ pub(super) fn call_traits(
         counts_copies: copies == Copies::Counted,
         has_portable_states,
         skips_nulls,
+        factors: None,
     }))
 }
 

@@ -26,7 +26,7 @@ pub(super) fn over_rows(
     call: &AggregateCall,
     input: &SchemaRef,
 ) -> Result<(Call, Filter)> {
-    let Weighting { weights, reads_states, .. } = &call.weighting;
+    let Weighting { weights, reads_states, factor, .. } = &call.weighting;
     let columns = |ids: &[ColumnId]| ids.iter().map(|&id| column(input, id)).try_collect();
     let (bound, filter) = if *reads_states {
         // Its arguments and its filter were evaluated below the join, and their columns end there.
@@ -34,7 +34,9 @@ pub(super) fn over_rows(
         let read =
             program.schema(&read.filter_map(|it| column_id(&it.name)).sorted().collect_vec())?;
         let own = (program.aggregate(call.call, &read)?.aggregate, &read);
-        (weighted(own, Some(columns(&call.states)?), columns(weights)?, input)?, None)
+        let mut states: Vec<_> = columns(&call.states)?;
+        states.extend(factor.map(|it| program.scalar(it, input)).transpose()?);
+        (weighted(own, Some(states), columns(weights)?, input)?, None)
     } else {
         let own = program.aggregate(call.call, input)?;
         match weights.is_empty() {

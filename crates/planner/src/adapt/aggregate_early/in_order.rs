@@ -4,7 +4,7 @@
 //! its fan-out only after it has run for a while. So where counts of the inputs foretell one, the whole
 //! graph is [searched](crate::order) again.
 
-use pivotwell_protocol::{Aggregate, JoinId, Operator, PivotKind, Side};
+use pivotwell_protocol::{Aggregate, ColumnId, JoinId, Operator, PivotKind, Side};
 
 use super::rewrite::{Rewrite, has_join};
 use super::{MANY_ROWS, Summary, WORTHWHILE, grouping_of, may_aggregate_early};
@@ -12,7 +12,7 @@ use crate::adapt::runtime_filter::Narrowing;
 use crate::adapt::{Pivot, Site, Situation, rejoined};
 use crate::checkpoint::Trigger;
 use crate::estimates::Estimates;
-use crate::graph::Graph;
+use crate::graph::{Attachment, Graph, Placed, Set};
 use crate::legality;
 use crate::order::{Reads, Search};
 use crate::plan::{Columns, Join, Plan};
@@ -23,7 +23,38 @@ const FAN_OUT: f64 = 2.0;
 /// Whether the estimates have some join of `graph` make many more rows than any input has.
 pub fn fans_out(graph: &Graph<'_>) -> bool {
     let largest = graph.inputs.iter().map(|it| it.rows).fold(0.0, f64::max);
-    graph.placed.iter().any(|it| graph.rows(it.probe | it.build) > MANY_ROWS.max(FAN_OUT * largest))
+    let is_large =
+        |it: &Placed<'_>| graph.rows(it.probe | it.build) > MANY_ROWS.max(FAN_OUT * largest);
+    !only_looks_up(graph) && graph.placed.iter().any(is_large)
+}
+
+/// Whether the rows of one input find at most one row of each other, whatever the estimates say.
+fn only_looks_up(graph: &Graph<'_>) -> bool {
+    let mut looked_up = graph
+        .classes
+        .iter()
+        .flat_map(|it| &it.members)
+        .filter(|it| it.is_key())
+        .fold(0, |set: Set, it| set | 1 << it.input);
+    for (index, input) in graph.inputs.iter().enumerate() {
+        let is_unique = |&key: &ColumnId| {
+            input.plan.is_aggregated() || graph.estimates.domain(key, input.rows).is_key()
+        };
+        let is_one = |it: &Attachment<'_>| {
+            !it.join.kind.yields_pairs() || it.join.key_columns(it.side).iter().any(is_unique)
+        };
+        looked_up |= Set::from(input.attachment.as_ref().is_some_and(is_one)) << index;
+    }
+    (graph.all() & !looked_up).count_ones() <= 1
+        && graph
+            .classes
+            .iter()
+            .all(|class| class.members.iter().filter(|it| !it.is_key()).count() <= 1)
+        && graph
+            .inputs
+            .iter()
+            .enumerate()
+            .all(|(index, it)| it.attachment.is_none() || looked_up & 1 << index != 0)
 }
 
 pub fn group_in_best_order(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
@@ -116,6 +147,7 @@ fn reads_of(summary: Summary<'_>, root: &Join, estimates: &Estimates) -> Option<
         && let Operator::PartialAggregate(Aggregate { keys, calls: own, .. }) = &apply.operator
     {
         let columns = root.columns();
+        let columns_of = |expr| Columns::from_iter(estimates.expr(expr).columns.iter().copied());
         needed.extend(keys);
         for call in own {
             let expr = estimates.expr(call.call);
@@ -127,9 +159,13 @@ fn reads_of(summary: Summary<'_>, root: &Join, estimates: &Estimates) -> Option<
             match (reads_states || traits.has_portable_states && !expr.fallible)
                 && read.is_subset(&columns)
             {
-                true => calls.push(read),
+                true => match traits.factors.filter(|_| !reads_states) {
+                    Some(factors) => calls.extend(factors.map(|it| columns_of(it.value))),
+                    None => calls.push(read),
+                },
                 false => needed.extend(read),
             }
+            needed.extend(call.weighting.factor.into_iter().flat_map(columns_of));
         }
         plan = &apply.input;
     }

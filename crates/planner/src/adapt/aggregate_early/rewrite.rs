@@ -7,7 +7,8 @@
 //!
 //! The side is grouped by all that is still read of it. Each group gets a *weight*, which is the number
 //! of rows that it stands for, and the states of the calls that read only this side. Above, those calls
-//! merge their states, and each other call counts a row as often as its weight says.
+//! merge their states, and each other call counts a row as often as its weight says. Of `sum(a.x * b.y)` the
+//! group has the sum of `b.y`, which is multiplied by `a.x` above.
 //!
 //! The partial aggregate yields the same states as before, so those that it has committed still merge.
 //! The new one finishes no call, and so raises no error for a row that a join would have dropped.
@@ -18,7 +19,8 @@
 use std::mem::take;
 
 use pivotwell_protocol::{
-    Aggregate, AggregateCall, ColumnId, JoinId, Layout, Operator, Side, Strategy, Value, Weighting,
+    Aggregate, AggregateCall, ColumnId, ExprId, JoinId, Layout, Operator, Side, Strategy, Value,
+    Weighting,
 };
 
 use crate::adapt::{Situation, rejoined};
@@ -252,22 +254,32 @@ fn divided(
     for call in &mut late.calls {
         let expr = estimates.expr(call.call);
         let traits = expr.call.filter(|_| !expr.volatile)?;
+        let is_inside = |expr: ExprId| {
+            let own = &estimates.expr(expr).columns;
+            !own.is_empty() && own.iter().all(|column| columns.contains(column))
+        };
         let is_own = match call.weighting.reads_states {
             true => call.states.iter().all(|state| columns.contains(state)),
             false => {
                 traits.has_portable_states
                     && (traits.skips_nulls || !is_padded)
                     && !expr.fallible
-                    && !expr.columns.is_empty()
-                    && expr.columns.iter().all(|column| columns.contains(column))
+                    && is_inside(call.call)
             }
         };
-        let Weighting { weights, reads_states, .. } = &mut call.weighting;
+        let Weighting { weights, reads_states, factor, .. } = &mut call.weighting;
         let own_weights = Vec::from_iter(weights.extract_if(.., |it| columns.contains(it)));
+        let kept = Weighting { weights: own_weights, keeps_states: true, ..Weighting::default() };
+        let factors = traits.factors.filter(|_| !*reads_states && !expr.fallible);
+        let mut factors = factors.into_iter().flat_map(|[a, b]| [(a, b), (b, a)]);
         if is_own {
             let reads_states = std::mem::replace(reads_states, true);
-            let weighting = Weighting { weights: own_weights, reads_states, keeps_states: true };
+            let weighting =
+                Weighting { reads_states, factor: factor.take_if(|it| is_inside(*it)), ..kept };
             early.push(AggregateCall { weighting, ..call.clone() });
+        } else if let Some((inner, outer)) = factors.find(|it| is_inside(it.0.value)) {
+            (*reads_states, *factor) = (true, Some(outer.value));
+            early.push(AggregateCall { call: inner.call, weighting: kept, ..call.clone() });
         } else if traits.counts_copies {
             weights.push(weight?.0);
             is_weight_read = true;
@@ -275,7 +287,7 @@ fn divided(
     }
     if is_weight_read {
         let &(output, call) = weight?;
-        let weighting = Weighting { weights: inside, reads_states: false, keeps_states: true };
+        let weighting = Weighting { weights: inside, keeps_states: true, ..Weighting::default() };
         early.push(AggregateCall {
             is_percentile: false,
             call,
