@@ -1,5 +1,6 @@
 //! The order of a sorted output. Keys are not stored: they are encoded from the rows when needed.
 
+use std::iter::once;
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
@@ -8,6 +9,7 @@ use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
 use pivotwell_protocol::{AttemptId, SortBoundary};
+use pivotwell_runtime::key_sort::KeySort;
 
 use super::packer::Packer;
 
@@ -53,12 +55,7 @@ impl KeyOrder {
             self.converter.append(&mut keys, &columns)?;
         }
         let key = |row: u32| keys.row(row as usize).data();
-        let mut order: Vec<_> = (0..keys.num_rows() as u32).map(|r| (prefix(key(r)), r)).collect();
-        order.sort_unstable_by_key(|&(prefix, _)| prefix);
-        for ties in order.chunk_by_mut(|a, b| a.0 == b.0) {
-            ties.sort_unstable_by_key(|&(_, row)| key(row));
-        }
-        let order: Vec<u32> = order.into_iter().map(|(_, row)| row).collect();
+        let order = KeySort::new(&keys, once(0..keys.num_rows())).finish();
         for rows in order.chunks(order.len().div_ceil(MAX_SAMPLES).max(1)) {
             samples.push(key(rows[(samples.phase * rows.len() as f64) as usize]), rows.len());
         }
@@ -79,14 +76,6 @@ impl KeyOrder {
         }
         Ok(low)
     }
-}
-
-/// The first bytes of a key, which settle most comparisons without a visit to memory.
-fn prefix(key: &[u8]) -> [u32; 3] {
-    let mut bytes = [0; 12];
-    let length = key.len().min(bytes.len());
-    bytes[..length].copy_from_slice(&key[..length]);
-    std::array::from_fn(|word| u32::from_be_bytes(bytes.as_chunks().0[word]))
 }
 
 /// Keys from every run, each with the number of rows that it stands for.

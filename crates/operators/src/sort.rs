@@ -1,11 +1,7 @@
 //! Sorts rows that fit in memory, in front of DataFusion's sort, which takes over if they do not.
-//!
-//! Keys are encoded so that they compare as bytes. Most of those bytes are the same in every row,
-//! so the first twelve that differ, and the row's number, make one integer to sort. Rows that tie
-//! on it go round again with the bytes that follow.
 
 use std::fmt;
-use std::ops::Range;
+use std::iter::once;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -22,15 +18,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::handover::{Handover, feed};
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::key_sort::KeySort;
 use pivotwell_runtime::pace::Pace;
-
-/// How many bytes of the keys are searched for differences at a time.
-const WINDOW_BYTES: usize = 64;
-const DIGEST_BYTES: usize = 12;
-/// Up to this many rows are compared by their whole keys.
-const FEW_ROWS: usize = 24;
-/// More rows than this are halved first, so that the thread can be given up in between.
-const ROWS_A_TURN: usize = 1 << 17;
 
 /// A plan with the rows of `input` in this order.
 pub fn sorted(order: LexOrdering, input: Plan) -> Result<Plan> {
@@ -143,63 +132,11 @@ fn gather(
 
 /// The rows' numbers, in the order of their keys.
 async fn order_of(keys: Rows) -> Vec<u32> {
-    let key = |entry: u128| keys.row(entry as u32 as usize).data();
-    let mut entries: Vec<u128> = (0..keys.num_rows() as u128).collect();
-    // Each stretch of entries agrees on the bytes before its offset.
-    let (mut stretches, mut pace) = (vec![(0..entries.len(), 0)], Pace::new());
-    while let Some((Range { start, end }, offset)) = stretches.pop() {
-        let stretch = &mut entries[start..end];
-        let next_offset = digest(stretch, offset, key);
-        let mut unsorted = vec![&mut *stretch];
-        while let Some(part) = unsorted.pop() {
-            pace.tick().await;
-            if part.len() <= ROWS_A_TURN {
-                part.sort_unstable();
-            } else {
-                let (below, _, above) = part.select_nth_unstable(part.len() / 2);
-                unsorted.extend([below, above]);
-            }
-        }
-        let Some(offset) = next_offset else { continue };
-        let mut first = start;
-        for ties in stretch.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
-            match ties.len() {
-                ..=FEW_ROWS => ties.sort_unstable_by_key(|&entry| key(entry)),
-                count => stretches.push((first..first + count, offset)),
-            }
-            first += ties.len();
-        }
+    let (mut sort, mut pace) = (KeySort::new(&keys, once(0..keys.num_rows())), Pace::new());
+    while sort.step() {
+        pace.tick().await;
     }
-    entries.into_iter().map(|entry| entry as u32).collect()
-}
-
-/// Puts the first bytes from `offset` on in which the keys differ above each entry's row number.
-/// Returns where any further difference begins.
-fn digest<'a>(
-    entries: &mut [u128],
-    offset: usize,
-    key: impl Fn(u128) -> &'a [u8],
-) -> Option<usize> {
-    let rest = |entry| key(entry).get(offset..).unwrap_or_default();
-    let first = rest(*entries.first()?);
-    let (mut differences, mut longest) = ([0; WINDOW_BYTES], 0);
-    // No key is the beginning of another, so two that differ do so before either ends.
-    for own in entries.iter().map(|&entry| rest(entry)) {
-        longest = longest.max(own.len());
-        let (shared, beyond) = differences.split_at_mut(first.len().min(WINDOW_BYTES));
-        shared.iter_mut().zip(own.iter().zip(first)).for_each(|(bits, (a, b))| *bits |= a ^ b);
-        if own.len() > first.len() {
-            beyond.iter_mut().zip(&own[first.len()..]).for_each(|(bits, byte)| *bits |= byte);
-        }
-    }
-    let mut places = (0..WINDOW_BYTES).filter(|&at| differences[at] != 0);
-    let chosen: Vec<usize> = places.by_ref().take(DIGEST_BYTES).collect();
-    for entry in entries {
-        let own = rest(*entry);
-        let bytes = chosen.iter().map(|&at| u128::from(own.get(at).copied().unwrap_or(0)));
-        *entry = bytes.fold(0, |digest, byte| digest << 8 | byte) << 32 | *entry as u32 as u128;
-    }
-    places.next().or((longest > WINDOW_BYTES).then_some(WINDOW_BYTES)).map(|at| offset + at)
+    sort.finish()
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ pub mod hash;
 pub mod hash_sample;
 pub mod holdings;
 pub mod hot_keys;
+pub mod key_sort;
 pub mod lanes;
 pub mod meter;
 pub mod narrow;

@@ -13,6 +13,7 @@ use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::Sort;
 use pivotwell_protocol::{Error, SqlState};
+use pivotwell_runtime::key_sort::KeySort;
 
 use super::order::{check_comparable, for_sorting};
 use super::{Function, as_given, define};
@@ -162,10 +163,8 @@ pub fn sort_lists(
     let keys = keys_of(lists.values().slice(start, end - start));
     let rows = sort_keys(&keys, directions)?;
     let offsets = OffsetBuffer::<i32>::from_lengths(lists.offsets().lengths());
-    let mut order: Vec<u32> = (0..rows.num_rows() as u32).collect();
-    for list in offsets.windows(2) {
-        order[list[0] as usize..list[1] as usize].sort_unstable_by_key(|at| rows.row(*at as usize));
-    }
+    let each = offsets.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+    let order = KeySort::new(&rows, each).finish();
     let values = take(&keys[keys.len() - 1], &UInt32Array::from(order), None)?;
     let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
     Ok(ListArray::try_new(item, offsets, values, lists.nulls().cloned())?)
