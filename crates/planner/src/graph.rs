@@ -287,6 +287,7 @@ impl<'a> Graph<'a> {
         let factor = match join.kind {
             JoinKind::Inner => matches,
             JoinKind::Outer(preserved) if preserved == side => matches,
+            JoinKind::Outer(_) if legality::finds_one_match(join, self.estimates) => 1.0,
             JoinKind::Outer(_) => matches.max(1.0),
             JoinKind::Full => matches.max(1.0).max(rows / self.inputs[0].rows),
             JoinKind::Semi(_) => matched,

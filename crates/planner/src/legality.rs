@@ -53,6 +53,12 @@ pub fn keeps_first_match(join: &Join, estimates: &Estimates) -> bool {
     join.residual.iter().any(|&expr| estimates.expr(expr).keeps_first_match)
 }
 
+/// Whether that match can be searched for, so that the others cost nothing.
+pub fn finds_one_match(join: &Join, estimates: &Estimates) -> bool {
+    keeps_first_match(join, estimates)
+        && join.residual.iter().any(|&expr| estimates.expr(expr).is_searchable)
+}
+
 /// Whether the join's sides may change places. Marks are about one side, and stay with it. A
 /// preserved side that cannot be marked stays the probe side, where each row is decided by itself.
 pub fn may_flip(join: &Join, estimates: &Estimates) -> bool {

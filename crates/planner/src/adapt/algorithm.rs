@@ -1,12 +1,14 @@
 //! Whether a join tests every pair of rows with equal keys, or searches each key's rows by range.
 //!
-//! A join searches from the start if it has no keys, or many rows for each. Otherwise a worker that
-//! meets a key with too many pairs turns to searching by itself, and loses no work. Its next report has
-//! that recorded as `change_algorithm`, and every later stage of the join searches from the start.
+//! A join searches from the start if it has no keys, or many rows for each, or looks up one match in hot
+//! buckets. Otherwise a worker that meets a key with too many pairs turns to searching by itself, and loses no
+//! work. Its next report has that recorded as `change_algorithm`, and every later stage of the join searches
+//! from the start.
 
 use pivotwell_protocol::{Adaptation, Algorithm, Counts, JoinId, PivotKind, Rows, Side, StageId};
 
-use crate::plan::Join;
+use crate::legality;
+use crate::plan::{Join, Role};
 use crate::planner::{Command, Planner};
 
 /// From so many build rows for each key, sorting them is cheaper than testing every pair.
@@ -21,7 +23,9 @@ impl Planner {
         };
         let is_forced = || self.chaos.as_ref().is_some_and(|chaos| chaos.searches(join.id));
         let is_searchable = join.residual.iter().any(|&it| self.estimates.expr(it).is_searchable);
+        let is_hot = matches!(join.role, Role::Hot | Role::Ranged);
         if self.has_changed_algorithm(join.id)
+            || is_hot && legality::finds_one_match(join, &self.estimates)
             || is_searchable && (join.keys.is_empty() || has_many_pairs() || is_forced())
         {
             Algorithm::Search
