@@ -618,6 +618,8 @@ impl Planner {
                 true => self.launch_ready(),
                 false => self.is_paused = true,
             }
+            // A chain of broadcasts stops at the gate of each of its joins in turn.
+            self.is_paused |= !self.gates.is_empty() && !self.estimates.effort.has_fuel_for(0);
             if self.is_paused {
                 return self.answer();
             }
