@@ -269,3 +269,31 @@ pub fn read(rows: f64, width: f64) -> f64 {
 pub fn moved(rows: f64, width: f64) -> f64 {
     write(rows, width) + read(rows, width)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn costs(workers: u32, slots: u32, queries: u32) -> Costs {
+        let (worker_memory, slots) = (Bytes::mib(4096 * u64::from(slots)), workers * slots);
+        Costs::new(Capacity { workers, slots, worker_memory, queries }, &Settings::default())
+    }
+
+    #[test]
+    fn a_broadcast_spares_many_workers_the_wait_for_a_small_shuffle() {
+        for (workers, slots) in [(240, 1), (1000, 1), (240, 32)] {
+            // As in freight, whose claims grow with the slots, and whose rates with their root.
+            let input = |rows, width| Input { rows, width, ..Input::default() };
+            let claims = input(720_000.0 * f64::from(workers * slots), 44.0);
+            let rates = input(120_000.0 * f64::from(workers * slots).sqrt(), 24.0);
+            let (strategy, _) = costs(workers, slots, 0).best(claims, rates, true, false);
+            assert_eq!(strategy, Strategy::Broadcast, "{workers}x{slots}");
+        }
+    }
+
+    #[test]
+    fn that_wait_costs_little_in_a_crowd_and_nothing_among_few_workers() {
+        let delay = |workers, queries| costs(workers, 1, queries).shuffle_delay(1e13);
+        assert!(delay(1000, 200) < delay(1000, 0) / 10.0 && delay(16, 0) == 0.0);
+    }
+}

@@ -114,3 +114,34 @@ fn digest<'a>(
     }
     places.next().or((longest > WINDOW_BYTES).then_some(WINDOW_BYTES)).map(|at| offset + at)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Decimal128Array, StringViewArray};
+    use arrow::row::{RowConverter, SortField};
+
+    use super::*;
+
+    #[test]
+    fn each_run_is_sorted_by_itself() {
+        let mixed = || (0..5000_usize).map(|it| it * 7919 % 1009);
+        let columns: [ArrayRef; 2] = [
+            Arc::new(Decimal128Array::from_iter_values(mixed().map(|it| it as i128 % 5 - 2))),
+            Arc::new(StringViewArray::from_iter_values(
+                mixed().map(|it| format!("{}{it}", "long ".repeat(it % 3 * 20))),
+            )),
+        ];
+        let fields = columns.iter().map(|it| SortField::new(it.data_type().clone()));
+        let keys = RowConverter::new(fields.collect()).unwrap().convert_columns(&columns).unwrap();
+        let runs = [0..0, 0..1, 1..20, 20..100, 100..5000];
+        let order = KeySort::new(&keys, runs.iter().cloned()).finish();
+        for run in runs {
+            let mut own = order[run.clone()].to_vec();
+            assert!(own.is_sorted_by_key(|&row| keys.row(row as usize)));
+            own.sort_unstable();
+            assert!(own.into_iter().eq(run.map(|row| row as u32)));
+        }
+    }
+}

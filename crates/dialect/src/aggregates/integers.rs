@@ -265,6 +265,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_sum_times_a_factor_carries_beyond_128_bits() {
+        let decimals = |it: [Option<i128>; 4]| Arc::new(Decimal128Array::from_iter(it)) as ArrayRef;
+        let sums = decimals([Some(3), Some(1 << 126), None, Some(5)]);
+        let states = [sums, Arc::new(Int64Array::from(vec![0, 1, 0, 0]))];
+        let factors = decimals([Some(-2), Some(-8), Some(1), None]);
+        let products = times_factors(&states, &factors).unwrap();
+        let sums = Vec::from_iter(products[0].as_primitive::<Decimal128Type>());
+        assert_eq!(sums, [Some(-6), Some(0), None, None]);
+        assert_eq!(products[1].as_primitive::<Int64Type>().values(), &[0, -10, 0, 0]);
+        assert!(times_factors(&states[..1], &factors).is_err());
+    }
+
+    #[test]
     fn lanes_hold_the_widest_values_that_they_take() {
         let edge = 1_i128 << WIDEST_IN_A_LANE;
         for (value, fits) in [

@@ -72,3 +72,30 @@ fn a_scattered_fifth_waits_for_the_others() {
     assert!(committed > FILES * ROW_GROUP * 3 / 4, "{committed}");
     assert_eq!(story.pivots[0].slices_remaining, chosen.len() as u64);
 }
+
+#[test]
+fn only_the_slice_that_meets_a_giant_key_is_told_of_no_files() {
+    const HOT_FILES: u64 = 100;
+    let tables = [("shipments", FILES * ROW_GROUP, 0), ("scans", FILES * ROW_GROUP, 0)];
+    let (mut query, hot) = (star(&tables), FILES / 2 * ROW_GROUP);
+    let in_order = |file| file_with_keys(ROW_GROUP, file * ROW_GROUP, (file + 1) * ROW_GROUP - 1);
+    let mut files = Vec::from_iter((0..FILES).map(in_order));
+    query.tables[0].files = TableSnapshot::of_listing(&files);
+    files.extend((0..HOT_FILES).map(|_| file_with_keys(ROW_GROUP, hot, hot)));
+    query.tables[1].files = TableSnapshot::of_listing(&files);
+    query.columns.iter_mut().for_each(|column| column.zone = Some(ZoneKey(0)));
+    let settings =
+        Settings { join_order: JoinOrder::Written, sampling: false, ..Settings::default() };
+    let capacity = Capacity { workers: 64, slots: 64, ..CLUSTER };
+    let story = Story::on(capacity, query, &tables, settings);
+    let stage = &story.stages[0];
+    assert_eq!(stage.fragment.joins().next().map(|it| it.strategy()), Some(Strategy::InPlace));
+    let has_no_files = |slice: &&crate::PlannedSlice| {
+        let refused = Default::default();
+        let named = stage.build_tables.files_for(stage.scan.as_ref(), &slice.positions, &refused);
+        named[0].pieces.is_empty()
+    };
+    let without = Vec::from_iter(stage.slices.iter().filter(has_no_files));
+    assert!(stage.slices.len() > 10 && without.len() == 1, "{without:?}");
+    assert!(without[0].positions.within(hot..hot + 1).next().is_some());
+}

@@ -153,6 +153,12 @@ async fn a_series_is_counted_and_not_read() {
 }
 
 #[tokio::test]
+async fn long_texts_count_in_the_size_of_a_computed_table() {
+    let query = lowered(&format!("VALUES ('{}'), ('')", "x".repeat(10_000))).await.query;
+    assert!(query.columns[query.output[0].index()].width > 5000.0);
+}
+
+#[tokio::test]
 async fn small_tables_travel_in_the_program() {
     let days = "range(DATE '2024-01-01', DATE '2024-02-01', INTERVAL '1 day')";
     for (sql, rows) in [
