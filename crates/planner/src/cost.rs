@@ -2,7 +2,7 @@
 
 use pivotwell_protocol::{Bytes, Settings, ShuffleRoute, Strategy};
 
-use crate::in_place::{Alignment, HotKey};
+use crate::in_place::Alignment;
 
 /// The cluster, as far as a plan depends on it.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -200,27 +200,31 @@ impl Costs {
         let alignment = (least < to_beat).then(alignment)??;
         let chunks =
             (probe.rows.max(matched) / CHUNK_ROWS).max(CHUNKS_A_SLOT * self.slots() as f64);
-        let whole = |excess_rows| least + scan(chunks * excess_rows, build.width);
+        let whole = |excess_rows| match alignment.would_be_given_up(chunks, excess_rows) {
+            true => f64::INFINITY,
+            false => least + scan(chunks * excess_rows, build.width),
+        };
         // The part of the probe side that is out of order may be left to a shuffle, after a pivot.
         let rest = Input { rows: probe.rows * (1.0 - alignment.ordered_share), ..probe };
         let shuffled =
             scan(build.rows, build.width) + self.join(Strategy::Shuffle, rest, build, marked);
         let in_part = alignment.ordered_share * whole(alignment.ordered_excess_rows) + shuffled;
         let slice = Input { rows: probe.rows / chunks, ..probe };
-        let hot = alignment.hot_key.map_or(0.0, |it| self.hot_key_in_place(it, slice, build));
+        let hot = self.hot_key_in_place(&alignment, slice, build);
         let cost = whole(alignment.excess_rows).min(in_part / WORTHWHILE) + hot;
         (cost < to_beat).then_some(cost)
     }
 
-    /// What a `hot` key of the `build` side adds to a join in place. One `slice` of the probe side has it.
-    fn hot_key_in_place(&self, hot: HotKey, slice: Input, build: Input) -> f64 {
-        let (reading, slots) = (scan(hot.rows, build.width), self.slots() as f64);
-        if hot.is_set_aside(self) {
-            let rest = Input { rows: hot.rows.min(build.rows), ..build };
+    /// What a hot key of the `build` side adds to a join in place. One `slice` of the probe side has it.
+    fn hot_key_in_place(&self, alignment: &Alignment, slice: Input, build: Input) -> f64 {
+        let rows = alignment.hot_key.map_or(0.0, |it| it.rows);
+        let (reading, slots) = (scan(rows, build.width), self.slots() as f64);
+        if alignment.giant_key(self).is_some() {
+            let rest = Input { rows: rows.min(build.rows), ..build };
             reading + self.join(Strategy::Shuffle, rest, slice, false) + RESTART * slots
         } else {
             // One task reads all of its rows, while the other slots may have to wait for it.
-            (reading + index(hot.rows, build.width)) * slots
+            (reading + index(rows, build.width)) * slots
         }
     }
 

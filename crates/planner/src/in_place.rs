@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use pivotwell_protocol::{ColumnId, ExchangeId, FieldId, JoinKey, Operator, Value};
 
-pub use self::alignment::{Alignment, HotKey, ScanColumn, ordered_origin};
+pub use self::alignment::{Alignment, ScanColumn, ordered_origin};
 pub use self::build_tables::{BuildTable, BuildTables};
 pub use self::overfetch::Fetches;
 pub use self::set_aside::SetAside;

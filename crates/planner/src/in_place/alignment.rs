@@ -43,21 +43,24 @@ pub struct Alignment {
     pub ordered_excess_rows: f64,
     /// The key of which a single task must read the most build rows.
     pub hot_key: Option<HotKey>,
+    /// Of the whole build table, and of one of its row groups.
+    pub table_rows: f64,
+    pub row_group_rows: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct HotKey {
     pub key: Span,
-    /// The rows that may have it, and those of the whole table.
+    /// The rows that may have it.
     pub rows: f64,
-    pub table_rows: f64,
 }
 
-impl HotKey {
-    /// Whether its task would keep all other slots waiting for longer than a pivot takes. Its slice is then
-    /// [set aside](super::set_aside) before it reads anything.
-    pub fn is_set_aside(&self, costs: &Costs) -> bool {
-        self.rows > self.table_rows / costs.slots() as f64 + ROWS_OF_A_RESTART
+impl Alignment {
+    /// The hot key, if its task would keep all other slots waiting for longer than a pivot takes. Its slice
+    /// is then [set aside](super::set_aside) before it reads anything.
+    pub fn giant_key(&self, costs: &Costs) -> Option<HotKey> {
+        let most = self.table_rows / costs.slots() as f64 + ROWS_OF_A_RESTART;
+        self.hot_key.filter(|it| it.rows > most)
     }
 }
 
@@ -119,12 +122,11 @@ impl<'a> ScanColumn<'a> {
         let repeated = BTreeSet::from_iter(
             spans.windows(2).flat_map(|pair| &ends(&pair[0]) & &ends(&pair[1])),
         );
-        let table_rows = self.files().summary().rows.0 as f64;
         let each = repeated.into_iter().map(|key| {
             let key = Span { least: key, most: key };
             // Any key may lie in two neighbouring row groups.
             let rows = self.rows_around(&[key]) - 2.0 * self.scan.rows.rows_a_row_group();
-            HotKey { key, rows, table_rows }
+            HotKey { key, rows }
         });
         each.filter(|it| it.rows > 0.0).max_by(|a, b| a.rows.total_cmp(&b.rows))
     }
@@ -190,6 +192,8 @@ impl Estimates {
                 ordered_share: ordered.len() as f64 / PLACES as f64,
                 ordered_excess_rows: mean(&ordered),
                 hot_key: build.hot_key(),
+                table_rows: build.files().summary().rows.0 as f64,
+                row_group_rows: build.scan.rows.rows_a_row_group(),
             }
         }))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pivotwell_protocol::{Counts, Rows, StageId};
 
-use super::BuildTable;
+use super::{Alignment, BuildTable};
 use crate::checkpoint::Trigger;
 use crate::planner::Planner;
 use crate::stage::Launched;
@@ -47,6 +47,19 @@ impl Fetches {
     }
 }
 
+/// Whether a join is given up once its slices have read this `excess` of a table of so many rows.
+fn is_wasteful(excess: f64, table_rows: f64) -> bool {
+    excess >= FEW_ROWS.max(table_rows / 2.0)
+}
+
+impl Alignment {
+    /// Whether the join would be given up, if so many `chunks` each read `excess_rows` beyond their share.
+    pub fn would_be_given_up(&self, chunks: f64, excess_rows: f64) -> bool {
+        let beyond_ends = chunks * (excess_rows - ROW_GROUPS * self.row_group_rows);
+        is_wasteful(beyond_ends - (SHARES - 1.0) * self.table_rows, self.table_rows)
+    }
+}
+
 impl Launched {
     pub fn overfetches(&self, slice: usize, counts: &Counts) -> bool {
         self.fetches.iter().any(|it| it.excess_in(self.portions[slice].rows, counts).is_some())
@@ -70,7 +83,7 @@ impl Planner {
             let table_rows = fetches.table.scan.rows.len() as f64;
             let a_slot = table_rows / self.costs.slots() as f64;
             let straggles = now.1 > SHARES * a_slot + ROWS_OF_A_RESTART;
-            let is_wasteful = fetches.excess >= FEW_ROWS.max(table_rows / 2.0);
+            let is_wasteful = is_wasteful(fetches.excess, table_rows);
             if !straggles && !is_wasteful {
                 continue;
             }

@@ -58,7 +58,7 @@ impl Planner {
         let is_chosen = self.settings.join_strategy == JoinStrategy::Auto && self.costs.adaptive;
         let best =
             (keys.len() > 1 || is_chosen).then(|| estimates.best_aligned_key(join)).flatten();
-        let hot_key = best.and_then(|it| it.1.hot_key).filter(|it| it.is_set_aside(&self.costs));
+        let hot_key = best.and_then(|it| it.1.giant_key(&self.costs));
         let key = best.map(|it| it.0).or(keys.first().copied())?;
 
         // What is needed of each operator's output, from the top down, and last of the scan.

@@ -99,3 +99,17 @@ fn only_the_slice_that_meets_a_giant_key_is_told_of_no_files() {
     assert!(stage.slices.len() > 10 && without.len() == 1, "{without:?}");
     assert!(without[0].positions.within(hot..hot + 1).next().is_some());
 }
+
+#[test]
+fn a_join_that_would_be_given_up_is_not_begun_in_place() {
+    let tables = [("claims", 2000 * ROW_GROUP, 0), ("rates", 10 * ROW_GROUP, 0)];
+    let mut query = star(&tables);
+    let in_order = |file| file_with_keys(ROW_GROUP, file * ROW_GROUP, (file + 1) * ROW_GROUP - 1);
+    let in_no_order = (0..2000).map(|_| file_with_keys(ROW_GROUP, 0, 10 * ROW_GROUP));
+    query.tables[0].files = TableSnapshot::of_listing(&Vec::from_iter(in_no_order));
+    query.tables[1].files = TableSnapshot::of_listing(&Vec::from_iter((0..10).map(in_order)));
+    query.columns.iter_mut().for_each(|column| column.zone = Some(ZoneKey(0)));
+    let settings = Settings { sampling: false, ..Settings::default() };
+    let story = Story::on(Capacity { workers: 64, slots: 64, ..CLUSTER }, query, &tables, settings);
+    assert!(story.stages.iter().all(|it| it.build_tables.is_empty()));
+}
