@@ -158,7 +158,7 @@ def test_repeated_keys_move_the_aggregate_before_any_pair_is_made(servers, sampl
 
 def test_a_sum_of_products_makes_no_pairs(servers):
     client, _ = servers
-    sql = "SELECT sum(a.id::numeric(9, 1) * b.id) FROM many a JOIN many b USING (customer)"
+    sql = "SELECT sum(a.id::numeric(20, 1) * b.id) FROM many a JOIN many b USING (customer)"
     run = client.run(sql, timeout_seconds=30)
     assert run.rows == [(sum(sum(range(it, 300001, 10)) ** 2 for it in range(1, 11)),)]
     assert run.pivots("aggregate_early")
