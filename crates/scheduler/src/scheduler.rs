@@ -676,7 +676,7 @@ impl Scheduler {
             if execution.is_behind() && !self.behind.contains(&query) {
                 self.behind.push_back(query);
             }
-            self.shares.revise(query, execution.need(&self.workers));
+            self.shares.revise(query, execution.need(&self.workers, self.shares.count(), self.now));
             match execution.wants_slots() {
                 true => self.wanting.enter(query, execution.most_beside_slots()),
                 false => self.wanting.leave(query),

@@ -7,6 +7,8 @@
 //! Estimates can be wrong by any factor, and a `LIMIT` or a client may end a query at any moment. So what
 //! a query claims beyond a few seconds of the cluster must be in proportion to what it has already used.
 //! A new query thus soon shows what it is, and long ones then run one after another, the shortest first.
+//! A stage that is priced too high would wait behind longer ones, and so never be measured. So the claim
+//! of a query whose stages are only priced shrinks while it waits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +25,13 @@ use crate::workers::Workers;
 /// A query may claim this much of the cluster's time, or so many times what it has used.
 const FIRST_CLAIM: Duration = Duration::from_secs(2);
 const CLAIM_FOR_USE: u32 = 16;
+/// A claim that rests on prices has halved once it has waited for this share of itself, times the open
+/// queries beyond a few. It stays above that of a short query.
+const WAIT_THAT_HALVES: f64 = 0.1;
+const FEW_QUERIES: f64 = 4.0;
+const LEAST_CLAIM: Duration = Duration::from_millis(100);
+/// A running attempt gains ground until it has had so many times what was expected of it.
+const OVERRUN: f64 = 2.0;
 /// In its claim, later stages count for at most so many times the launched ones, whose rows are known.
 const LATER_FOR_LAUNCHED: u32 = 8;
 /// After its first so many weighings, a plan is weighed at most this often.
@@ -47,6 +56,10 @@ pub struct Outlook {
     used: f64,
     launched: f64,
     later: f64,
+    /// What the running attempts are expected to take in all.
+    running: f64,
+    /// Set while most of the launched work has not been measured.
+    only_priced_since: Option<Duration>,
     /// How long the launched stages, and all, would take on an idle cluster.
     launched_alone: f64,
     alone: f64,
@@ -161,11 +174,12 @@ impl QueryExecution {
         }
         let factor = prices.factor(next.trials.values().fold(next.ended, |all, it| all + *it));
 
-        let mut longest: f64 = 0.0;
+        let (mut longest, mut only_priced) = (0.0_f64, 0.0);
         for (stage, (spent, share)) in plan.running.iter().zip(measured) {
             let (Advance { had, count, .. }, slices) = (advance(stage.stage), stage.slices_left);
             let starting = workers.cost_calibration.expect(Duration::ZERO).as_secs_f64();
-            let left = match spent > 0.0 && share > 0.0 {
+            let is_measured = spent > 0.0 && share > 0.0;
+            let left = match is_measured {
                 true => spent * (1.0 - share) / share,
                 false => factor * stage.price.as_secs_f64() + starting * slices as f64,
             };
@@ -173,18 +187,24 @@ impl QueryExecution {
             let left = left.max(had.as_secs_f64() / 4.0).min(FOREVER);
             let left = left * stage.wanted.max(count / slices.max(1) as f64).min(1.0);
             next.launched += left;
+            only_priced += if is_measured { 0.0 } else { left };
             longest = longest.max(left / slices.max(1) as f64);
         }
+        let priced_since = before.only_priced_since.unwrap_or(now);
+        next.only_priced_since = (only_priced > next.launched / 2.0).then_some(priced_since);
+        let usual = |id| {
+            let entry = self.ledger.stage(id);
+            let measured = entry.timing.busy.checked_div(entry.timing.commits);
+            measured.unwrap_or_else(|| workers.cost_calibration.expect(entry.stage.usual))
+        };
+        next.running = advances.iter().map(|(&id, it)| usual(id).as_secs_f64() * it.count).sum();
         // Samples, relays, copies and recomputations are no part of the plan.
         let wanting = self.ledger.wanting().iter().take(STAGES_CONSIDERED);
         let idle = wanting.filter(|it| !advances.contains_key(it));
         for &id in advances.keys().chain(idle) {
             if plan.running.iter().all(|it| it.stage != id) {
-                let entry = self.ledger.stage(id);
-                let usual = (entry.timing.busy.checked_div(entry.timing.commits))
-                    .unwrap_or_else(|| workers.cost_calibration.expect(entry.stage.usual));
-                let slices = entry.backlog().min(1 << 24) as f64 + advance(id).count;
-                next.launched += usual.as_secs_f64() * slices;
+                let waiting = self.ledger.stage(id).backlog().min(1 << 24) as f64;
+                next.launched += usual(id).as_secs_f64() * (waiting + advance(id).count);
             }
         }
         next.later = (factor * plan.later.as_secs_f64()).min(FOREVER);
@@ -228,7 +248,7 @@ impl QueryExecution {
 
     /// The slot time that the query has used and still wants. One that waits for admission or for its
     /// client wants none, so that it saves up no claim meanwhile.
-    pub fn need(&self, workers: &Workers) -> Need {
+    pub fn need(&self, workers: &Workers, queries: usize, now: Duration) -> Need {
         if self.is_queued() && !self.has_admission_budget_left()
             || self.is_ahead_of_client()
             || self.is_suspended()
@@ -237,14 +257,23 @@ impl QueryExecution {
         {
             return Need { used: self.service, ..Need::default() };
         }
-        let Outlook { used, launched, later, .. } = self.outlook;
-        let uncommitted = (used + launched - self.service.as_secs_f64()).max(launched / 8.0);
+        let Outlook { used, launched, later, running, only_priced_since, .. } = self.outlook;
+        // A stage of one wave commits nothing until its end, and must not seem longer the further it gets.
+        let gained = self.underway.all().min(Duration::from_secs_f64(OVERRUN * running));
+        let done = self.service + gained;
+        let left = (used + launched - done.as_secs_f64()).max(launched / 8.0);
         // An attempt that has run for longer than expected may need as long again.
-        let launched = Duration::from_secs_f64(uncommitted).max(2 * self.underway.all());
-        let later =
-            Duration::from_secs_f64(later).min((self.service + launched) * LATER_FOR_LAUNCHED);
-        let most = (FIRST_CLAIM * workers.slots()).max(self.used_so_far() * CLAIM_FOR_USE);
-        Need { used: self.service, wanted: (launched + later).min(most), waits: self.wants_slots() }
+        let launched = Duration::from_secs_f64(left).max(2 * (self.underway.all() - gained));
+        let later = Duration::from_secs_f64(later).min((done + launched) * LATER_FOR_LAUNCHED);
+        let mut most = (FIRST_CLAIM * workers.slots()).max(self.used_so_far() * CLAIM_FOR_USE);
+        if let Some(since) = only_priced_since.filter(|_| !most.is_zero()) {
+            let waited = now.saturating_sub(since) * workers.slots();
+            let halvings = waited.div_duration_f64(most)
+                / (WAIT_THAT_HALVES * (queries as f64 / FEW_QUERIES).max(1.0));
+            let least = (LEAST_CLAIM * workers.slots()).max(self.underway.all() * CLAIM_FOR_USE);
+            most = most.div_f64(1.0 + halvings).max(least);
+        }
+        Need { used: done, wanted: (launched + later).min(most), waits: self.wants_slots() }
     }
 }
 
