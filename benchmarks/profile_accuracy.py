@@ -29,7 +29,7 @@ QUERIES = {
         JOIN bands b ON s.zone = b.zone AND s.id % 997 <> b.id""",
     "window": """SELECT max(m) FROM (SELECT stddev(id::float8) OVER (PARTITION BY parcel % 1000
         ORDER BY note, id ROWS 50 PRECEDING) AS m FROM scans WHERE id < 400000)""",
-    "distinct": "SELECT zone, count(DISTINCT note), count(DISTINCT id) FROM scans GROUP BY zone",
+    "distinct": "SELECT zone, count(DISTINCT parcel), count(DISTINCT id) FROM scans GROUP BY zone",
     "shuffle": """SELECT count(*), max(a.note || b.note)
         FROM scans a JOIN scans b ON a.id = b.id + 1""",
 }
