@@ -146,6 +146,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How are rows backed up?](backups.md) | Files are copied as they are, under names that are never used again. A restore is an ordinary write. |
 | [How is a mistake undone?](time-travel.md) | Each commit leaves a row that says how. Small files are not kept, since their rows are found by number. |
 | [Can a user break time travel and the changes of columns?](second-try-of-undoing.md) | No row was lost. Two leaks came from taking columns for the same by their names. |
+| [Can a hurried operator lose data?](an-hour-of-mistakes.md) | Yes: by a restore on full disks, and through clones. The quorum and the replay lost nothing. |
 | [What does every read and commit pass?](one-path.md) | One function each. A shortcut supplies only a plan or a file. |
 | [How does a client load rows?](loading.md) | With `COPY FROM STDIN`, batches and ingestion. |
 

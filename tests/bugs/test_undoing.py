@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.bugs import known_issue
 from tests.rights.conftest import ann, ben, boss, cluster, log_in, new_analyst
 
 __all__ = ["ann", "ben", "boss", "cluster", "log_in", "new_analyst"]
@@ -88,3 +89,21 @@ def test_an_update_outlasts_changes_of_other_columns(ann, log_in):
             ann("ALTER TABLE t DROP extra")
     assert [it.result() for it in updates] == [None] * 3
     assert ann("SELECT n, a, b, c FROM t") == [(25, 1, 2, 3)] * 3
+
+
+@known_issue("it comes back as a plain table", fails_with="42809: .* is not a materialized view")
+def test_a_materialized_view_that_is_undropped_can_be_refreshed(ann):
+    ann("CREATE TABLE t AS SELECT 1 AS n; CREATE MATERIALIZED VIEW kept AS SELECT n FROM t")
+    ann("ALTER TABLE kept SET (retention = '1 day')")
+    ann("DROP MATERIALIZED VIEW kept")
+    ann("UNDROP TABLE kept; INSERT INTO t VALUES (2)")
+    ann("REFRESH MATERIALIZED VIEW kept")
+    assert ann("SELECT n FROM kept ORDER BY n") == [(1,), (2,)]
+
+
+@known_issue("its text is taken for a time", fails_with="0A000: adding a second default")
+def test_a_column_with_an_array_for_its_default_can_follow_one_with_a_date(ann):
+    ann("CREATE TABLE t AS SELECT 1 AS id")
+    ann("ALTER TABLE t ADD since DATE DEFAULT '2026-01-01'")
+    ann("ALTER TABLE t ADD tags INT[] DEFAULT '{1}'")
+    assert ann("SELECT tags FROM t") == [([1],)]
