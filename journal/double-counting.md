@@ -25,3 +25,10 @@ It warns of `sum(i.price)` over order lines, although each line may stand for on
 
 No query of TPC-H warns at scale 2. Its processor time is 15.94 s with the check and 15.95 s without, summing each query's least of four runs of an unoptimised build.
 Of TPC-DS only query 77 warns, for its cross join. Nobody who has not seen the rule has tried it yet.
+
+## Where rows are hidden
+
+The check was off for a query of a restricted view or under a row policy, so `error` let every sum pass. Now it refuses any sum that would have been watched, with 0A000.
+
+To run the check behind the view's barrier was not chosen. What it misses depends on the plan: which side is built, and how the tasks are cut. The plan depends on the hidden rows, so a reader could
+search for their number with tables of chosen sizes. Only the exact check, which carries each row's identity, would tell nothing.

@@ -11,3 +11,6 @@ now has two tables under policies. A filter added by the optimizer would have ne
 - **Rewrites** by an owner who is bound, such as `ADD PRIMARY KEY` and `RESTORE`, read past the policies, or they would lose rows.
 
 A unique key still tells whoever may insert that a hidden row has it, as in PostgreSQL.
+
+A role's name is no secret from a user who can `GRANT`. But `has_table_privilege`, `pg_has_role` and their like now know only the roles that the user acts for, sees as an owner,
+or finds among the grants of their own objects. They answer for any other as for one that does not exist.

@@ -18,4 +18,6 @@ and so was a load of a folder with nothing else. Now a name without a number is 
 Taking any lone word in capitals for one was tried, and let an emptied `SCANS` count 0. A file that is the location itself, such as `week_end`, is never a mark.
 An emptied `b.dat` among `.csv` files is still taken for one.
 
-**Open.** A table keeps no list of the files that once had bytes, and an empty `b.dat` looks like an empty `load.trg`. To refuse both would refuse ordinary folders. One test of it is expected to fail.
+**Fix of the rest.** An empty `b.dat` looks like an empty `load.trg`, and to refuse both would refuse ordinary folders. So a table keeps the shapes of the names that its files had when it was made.
+
+**What is left** is an empty file of a shape that came later, or in a table of an earlier version. It may never have been seen with bytes, so nothing could be sure that it is no mark.

@@ -4,7 +4,6 @@ import pytest
 
 from harness import iceberg, s3
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 from tests.rights.conftest import (  # noqa: F401
     User,
     ann,
@@ -34,12 +33,7 @@ def test_pol3_a_refresh_shows_the_owner_no_row_of_the_refresher(boss, ben, table
     assert ben("FROM kept") == [(1,)]
 
 
-TAKES_THE_NAME = known_issue(
-    "it takes the old table's policies", fails_with=r"assert \(2,\) not in"
-)
-
-
-@pytest.mark.parametrize("name_is_known", [False, pytest.param(True, marks=TAKES_THE_NAME)])
+@pytest.mark.parametrize("name_is_known", [False, True])
 def test_pol5_an_iceberg_table_that_is_renamed_elsewhere_shows_no_hidden_row(
     tmp_path, name_is_known
 ):
@@ -64,10 +58,9 @@ def test_pol5_an_iceberg_table_that_is_renamed_elsewhere_shows_no_hidden_row(
                     admin("CREATE TABLE freight.u AS FROM (VALUES (3, 'all')) v(id, who)")
                     catalog.tables.drop_table("freight.u")
                 catalog.tables.rename_table("freight.t", "freight.u")
-                assert (2,) not in reader("SELECT id FROM freight.u")
+                assert reader("SELECT id FROM freight.u") == [(1,)]
 
 
-@known_issue("a new row is not held to the policies for SELECT", fails_with="DID NOT RAISE")
 @pytest.mark.parametrize(
     "sql",
     ["INSERT INTO {} VALUES (3, 'other') RETURNING id", "UPDATE {} SET who = 'other' WHERE id = 1"],

@@ -3,6 +3,7 @@
 import contextlib
 import time
 
+import psycopg
 import pyarrow as pa
 import pytest
 from pyiceberg.types import LongType
@@ -186,16 +187,49 @@ def test_a_table_that_is_renamed_in_its_catalog_keeps_its_rows_hidden(lake, name
             assert counts(f"{name}.t") == [1, 3]
 
             outside.rename_table((name, "t"), (name, "named"))
-            assert counts(f"{name}.named") == [0, 3]
+            assert counts(f"{name}.named") == [1, 3]
 
             # One refresh sees it go. Another sees it come, when its first name is in use again.
             outside.rename_table((name, "named"), (other, "listed"))
             ada.execute(f"REFRESH CATALOG {name}")
             make("t")
             ada.execute(f"REFRESH CATALOG {other}")
-            assert counts(f"{other}.listed") == [0, 3]
+            assert counts(f"{other}.listed") == [1, 3]
+            assert counts(f"{name}.t") == [1, 3], "a name keeps its policies"
             ada.execute(f"ALTER TABLE {other}.listed DISABLE ROW LEVEL SECURITY")
             assert counts(f"{other}.listed") == [3, 3]
 
             ada.execute(f"CREATE TABLE {name}.made_here AS SELECT 1 AS id")
             assert counts(f"{name}.made_here") == [1, 1]
+
+            def swap(first: str, second: str) -> None:
+                for old, new in (first, "aside"), (second, first), ("aside", second):
+                    outside.rename_table((name, old), (name, new))
+
+            def is_denied(sql: str) -> bool:
+                with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                    bo.execute(sql)
+                return True
+
+            ada.execute(f"CREATE TABLE {name}.secret AS SELECT 7 AS id")
+            ada.execute(f"REVOKE ALL ON {name}.secret FROM bo")
+            ada.execute(f"GRANT INSERT ON {name}.made_here TO bo")
+            swap("made_here", "secret")
+            assert is_denied(f"FROM {name}.made_here")
+            assert bo.execute(f"FROM {name}.secret").fetchall() == [(1,)]
+            swap("made_here", "secret")
+            assert is_denied(f"INSERT INTO {name}.secret VALUES (8)")
+
+            # The refresh that finds it gone must not forget whose it is.
+            outside.drop_table((name, "made_here"))
+            outside.rename_table((name, "secret"), (name, "made_here"))
+            ada.execute(f"REFRESH CATALOG {name}")
+            assert is_denied(f"FROM {name}.made_here")
+            assert ada.execute(f"FROM {name}.made_here").fetchall() == [(7,)]
+
+            # A table that is made again is a new one.
+            ada.execute(f"GRANT INSERT ON {name}.made_here TO bo")
+            outside.drop_table((name, "made_here"))
+            make("made_here")
+            assert is_denied(f"INSERT INTO {name}.made_here VALUES (8)")
+            assert counts(f"{name}.made_here") == [0, 3]

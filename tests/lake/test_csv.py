@@ -733,7 +733,6 @@ def test_lak24_an_emptied_file_needs_no_twin(client, name, folder, files):
     assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", files[0])
 
 
-@known_issue("an emptied file of another extension is taken for a mark", fails_with="DID NOT RAISE")
 def test_lak24_nor_does_one_of_another_extension(client, name, write, tmp_path):
     write(a="id\n1\n")
     (tmp_path / "b.dat").write_text("id\n2\n")

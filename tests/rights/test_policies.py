@@ -32,7 +32,14 @@ SETUP = """
     CREATE POLICY of_orders ON lines USING (order_id IN (SELECT id FROM orders));
     ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
     ALTER TABLE lines ENABLE ROW LEVEL SECURITY;
-    ALTER TABLE locked ENABLE ROW LEVEL SECURITY
+    ALTER TABLE locked ENABLE ROW LEVEL SECURITY;
+    CREATE TABLE notes (id int PRIMARY KEY, is_shown bool);
+    INSERT INTO notes SELECT i, true FROM generate_series(1, 9) g(i);
+    GRANT ALL ON notes TO {ann}, {ben};
+    CREATE POLICY shown ON notes FOR SELECT USING (is_shown);
+    CREATE POLICY adds ON notes FOR INSERT WITH CHECK (true);
+    CREATE POLICY changes ON notes FOR UPDATE USING (is_shown) WITH CHECK (true);
+    ALTER TABLE notes ENABLE ROW LEVEL SECURITY
 """
 MERGE = "MERGE INTO orders o USING (VALUES {}) v(id, depot) ON o.id = v.id "
 STATEMENTS = [
@@ -68,6 +75,21 @@ STATEMENTS = [
     MERGE.format("(12, ''), (9, '')") + "WHEN MATCHED THEN DELETE",
     "DELETE FROM orders WHERE id > 15 RETURNING id",
     "DELETE FROM lines USING orders WHERE orders.id = order_id AND kg > 2",
+    # Only a statement that reads its table must be able to read what it writes.
+    "INSERT INTO notes VALUES (10, false) RETURNING id",
+    "INSERT INTO notes VALUES (11, true) RETURNING *",
+    "INSERT INTO notes VALUES (12, false) RETURNING 1",
+    "INSERT INTO notes VALUES (13, false) ON CONFLICT DO NOTHING",
+    "INSERT INTO notes VALUES (14, false) ON CONFLICT (id) DO NOTHING",
+    "UPDATE notes SET is_shown = false WHERE id = 1",
+    "UPDATE notes SET is_shown = NOT is_shown",
+    "UPDATE notes SET is_shown = false "
+    "WHERE EXISTS (SELECT FROM generate_series(1, 2) g WHERE g = id)",
+    "MERGE INTO notes USING (VALUES (1)) v(n) ON id = n "
+    "WHEN MATCHED THEN UPDATE SET is_shown = false",
+    "MERGE INTO notes USING (VALUES (15)) v(n) ON id = n "
+    "WHEN NOT MATCHED THEN INSERT VALUES (n, false)",
+    "UPDATE notes SET is_shown = false",
     "ALTER TABLE orders DISABLE ROW LEVEL SECURITY",
     "CREATE POLICY mine ON orders USING (true)",
     "DROP POLICY own ON orders",
@@ -99,7 +121,7 @@ def test_policies_bind_as_in_postgresql(boss, ann, ben):
                 own = sql.format(me=user, **names)
                 assert told(user.connection, own) == told(referee, own), (user.name, own)
         referee.execute("RESET ROLE")
-        for table in ("orders", "lines"):
+        for table in ("orders", "lines", "notes"):
             assert told(boss.connection, f"SELECT * FROM {table}") == told(
                 referee, f"SELECT * FROM {table}"
             )
@@ -282,3 +304,11 @@ def test_a_date_that_a_policy_would_read_otherwise_than_its_author_is_refused(an
         assert ann.refusal(policy.format(date)) == "0A000"
     ann(policy.format("2020-01-12"))
     assert ben(f"SELECT id FROM {table}") == [(1,)]
+
+
+def test_a_sum_that_cannot_be_checked_for_double_counting_is_refused_if_it_must_be(ben, table):
+    doubled = f"SELECT sum(pay) FROM {table}, generate_series(1, 2)"
+    assert ben(doubled) == [(20,)]
+    ben("SET pivotwell.double_counting = error")
+    assert ben.refusal(doubled) == "0A000"
+    assert ben(f"SELECT sum(pay) FROM {table}") == [(10,)]

@@ -2,8 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
-
 
 @pytest.fixture
 def shared(boss, ann, ben, new_analyst) -> str:
@@ -39,7 +37,12 @@ def test_oids_do_not_list_the_logins(boss, ann, ben, shared):
     assert ben("SELECT to_regrole('boss')") == [(None,)]
 
 
-@known_issue("only a name that no role has is an error", fails_with="DID NOT RAISE")
 def test_a_question_about_rights_confirms_no_name(ben):
     assert ben.refusal("SELECT pg_has_role('unheard_of', 'member')") == "42704"
     assert ben.refusal("SELECT pg_has_role('boss', 'member')") == "42704"
+
+
+def test_an_owner_may_ask_about_those_who_have_its_grants(ann, ben, shared):
+    question = "SELECT has_table_privilege('{}', '{}.t', 'select')"
+    assert ann(question.format(ben, ann)) == [(True,)]
+    assert ann.refusal(question.format("boss", ann)) == "42704"

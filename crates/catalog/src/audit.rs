@@ -310,7 +310,7 @@ fn of_directory(change: &DirectoryChange) -> Vec<Event> {
             (action, table.to_string(), Some(detail))
         }
         Detach(name) => ("DETACH", name.clone(), None),
-        SetNamespace { .. } => return Vec::new(),
+        SetNamespace { .. } | Succeed(..) => return Vec::new(),
         Materialize { table, query } => {
             ("CREATE MATERIALIZED VIEW", table.to_string(), Some(format!("AS {query}")))
         }

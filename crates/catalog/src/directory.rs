@@ -37,7 +37,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use self::acl::{Acl, Grant, Privilege};
-pub use self::attached::{AttachedCatalog, Namespace};
+pub use self::attached::{AttachedCatalog, Namespace, Succession};
 pub use self::changes::{DirectoryChange, Object};
 pub(crate) use self::former::FormerEntry;
 pub use self::grants::{GrantAction, GrantChange};

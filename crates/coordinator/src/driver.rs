@@ -178,6 +178,9 @@ impl Driver {
         let (capacity, program) = (self.capacity(), lowered.program.encode());
         self.admit_program(&owned, Bytes(program.len() as u64))?;
         self.admit_file_lists(&owned, &lowered.query)?;
+        if lowered.has_unwatched_sums {
+            settings.double_counting.allow_unwatched()?;
+        }
         let outline = lowered.outline;
         if outline.is_some() {
             self.catalog.conceal(query)?;

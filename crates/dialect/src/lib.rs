@@ -85,6 +85,7 @@ pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, is_scalar, rounded_time, session_state};
 pub use sql_type::{BaseType, Modifier, SqlType};
+pub use subquery::{reference_to, subquery_of};
 pub use syntax::{
     MOST_DIMENSIONS, beyond_decimals, builds_json, call, inner_arrays, is_row_function,
     macro_names, name_with_queries_in, typed_as, without_dimensions, yields_rows,

@@ -59,6 +59,16 @@ impl Sums {
     }
 }
 
+impl Query {
+    /// For a query that hides rows from its user. What the joins would count depends on the plan, and so on those
+    /// rows. Says whether anything would have been watched.
+    pub fn stop_watching_sums(&mut self) -> bool {
+        let has_any = !Sums::of(self, DoubleCounting::Warn).terms.is_empty();
+        self.exprs.iter_mut().for_each(|it| it.terms.clear());
+        has_any
+    }
+}
+
 fn add_terms(query: &Query, region: &Region<'_>, aggregate: &Aggregate, terms: &mut Vec<Term>) {
     if !region.has_joins() {
         return;

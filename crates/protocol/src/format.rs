@@ -55,6 +55,8 @@ pub struct Csv {
     pub json: Option<JsonLines>,
     /// Only a load sets it.
     pub bad_rows: BadRows,
+    /// What the names of its first files had in common, such as `.dat`. An empty file of such a name is no mark.
+    pub name_shapes: Vec<String>,
 }
 
 /// What a scan does with a record that does not fit its columns.
@@ -91,6 +93,7 @@ impl Default for Csv {
             time_zone: String::new(),
             json: None,
             bad_rows: BadRows::Fail,
+            name_shapes: Vec::new(),
         }
     }
 }
@@ -102,4 +105,24 @@ pub struct Iceberg {
     pub warehouse: Option<String>,
     /// With none, each query reads the one that is current when it starts.
     pub snapshot: Option<i64>,
+    /// An earlier version's record ends before it, and decodes as the first variant.
+    pub identity: IcebergIdentity,
+}
+
+/// Which of its catalog's tables the grants and policies of an Iceberg table are for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum IcebergIdentity {
+    /// Whichever has the name, as in `CREATE EXTERNAL TABLE`.
+    ByName,
+    /// The first that can be read under the name.
+    Unseen,
+    Uuid(String),
+    /// None, since the table has been found under another name.
+    Moved,
+}
+
+impl IcebergIdentity {
+    pub fn is_seen(&self) -> bool {
+        matches!(self, Self::Uuid(_) | Self::Moved)
+    }
 }

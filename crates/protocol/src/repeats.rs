@@ -16,6 +16,22 @@ pub enum DoubleCounting {
     Off,
 }
 
+impl DoubleCounting {
+    /// Whether a query may run whose sums cannot be watched.
+    pub fn allow_unwatched(self) -> Result<(), Error> {
+        (self != Self::Error).then_some(()).ok_or_else(|| {
+            Error::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "this sum over a join cannot be checked for double counting",
+            )
+            .with_detail(
+                "A view or a row policy hides rows from you, and the check would tell of them.",
+            )
+            .with_hint("To run it unchecked, SET pivotwell.double_counting = off.")
+        })
+    }
+}
+
 /// Something that is added up above a join. It is watched if only one side of the join yields its columns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measure {

@@ -66,6 +66,8 @@ pub struct Lowered {
     pub counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
     /// Set if it reads a view that hides rows from its user: all that they may see of its plan.
     pub outline: Option<String>,
+    /// It hides rows, and so cannot tell whether its joins repeat what it adds up.
+    pub has_unwatched_sums: bool,
     /// On which it was planned.
     pub rights: Vec<pivotwell_catalog::UsedRight>,
 }
@@ -83,7 +85,7 @@ impl Lowered {
     /// which its user may change and not read.
     pub fn hide_rows_of(&mut self, table: &str) {
         self.program.set_hides_rows(true);
-        self.query.exprs.iter_mut().for_each(|it| it.terms.clear());
+        self.has_unwatched_sums |= self.query.stop_watching_sums();
         self.outline = Some(format!(
             "Write: {table}\nThe plan, and its counts, would tell of rows that you may not read.\n"
         ));
@@ -218,8 +220,10 @@ impl Lowering {
         let fields = fields.map(|field| field.as_ref().clone().with_nullable(true));
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
         let (shared, audits) = (self.sharing.into_relations(), self.audits);
-        let query = Query { root, output, columns, exprs, tables, shared, audits, filing: None };
+        let mut query =
+            Query { root, output, columns, exprs, tables, shared, audits, filing: None };
         Ok(Lowered {
+            has_unwatched_sums: hides_rows && query.stop_watching_sums(),
             query,
             program,
             schema,

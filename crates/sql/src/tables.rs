@@ -210,6 +210,10 @@ impl Tables {
         let snapshot = Snapshot::load(&table.definition, &lister).await;
         let snapshot = snapshot.map_err(|it| listing::of_table(&table.definition.name, it))?;
         let Some(snapshot) = snapshot else { return Ok(PinnedTable::in_folder(table, lister)) };
+        if matches!(&snapshot, Snapshot::Iceberg(it) if !it.is_of(&table.definition)) {
+            // It has another id, so the query's names and rights are resolved again.
+            return Box::pin(self.pin(self.successor_of(&table).await?)).await;
+        }
         let table = self.with_columns(table, snapshot.columns()).await?;
         Ok(PinnedTable::in_snapshot(table, snapshot, lister))
     }

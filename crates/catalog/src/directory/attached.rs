@@ -1,13 +1,18 @@
 //! Iceberg catalogs that are attached. Each of their namespaces is a schema here, and each of their tables an
 //! external table in it. So grants, views, policies and `pg_catalog` treat those like any other.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_protocol::{Error, Format, Result, SqlState};
+use pivotwell_protocol::{Error, Format, IcebergIdentity, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::{Directory, Principal, RoleId, SchemaEntry, SchemaId};
-use crate::TableDefinition;
+use super::{
+    Directory, DirectoryChange, Principal, QualifiedName, RelationEntry, RoleId, SchemaEntry,
+    SchemaId,
+};
+use crate::contents::{Edit, Meaning};
+use crate::{Catalog, Statistics, Table, TableDefinition};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttachedCatalog {
@@ -30,6 +35,81 @@ pub struct Namespace {
     /// The name of an [`AttachedCatalog`].
     pub catalog: String,
     pub parts: Vec<String>,
+}
+
+/// Where the owner, the grants and the policies come from, once a name stands for another table of its catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Succession {
+    /// It gets the grants of a new table. The name's policies stay, since they only take rows away.
+    Unknown,
+    RenamedFrom(QualifiedName),
+    /// The same, but that name keeps the rights of the displaced table, until it is found elsewhere.
+    SwappedWith(QualifiedName),
+}
+
+impl Catalog {
+    /// Puts a table of an attached catalog in the place of the `displaced` one, with the rights that it had as the
+    /// `former` one. Both get new ids, so nothing that was planned or measured for them holds.
+    pub fn follow_table(
+        &self,
+        definition: TableDefinition,
+        statistics: Statistics,
+        displaced: Option<Arc<Table>>,
+        former: Option<Arc<Table>>,
+    ) -> Result<()> {
+        let name = definition.full_name();
+        let meaning = |it: &Option<Arc<Table>>| {
+            it.as_ref().map_or(Meaning::Nothing, |it| Meaning::Table(it.id))
+        };
+        let replace = |definition: TableDefinition, statistics, meaning| {
+            let expect = Edit::Expect { name: definition.name.clone(), meaning, revision: None };
+            let table = self.new_table(definition, statistics, 0)?;
+            Result::<_>::Ok([expect, Edit::CreateTable { table, layout: None, replace: true }])
+        };
+        let mut edits = Vec::from(replace(definition, statistics, meaning(&displaced))?);
+        let identity = displaced.as_ref().map(|it| it.definition.iceberg_identity());
+        let succession = match &former {
+            Some(table) => {
+                let (succession, identity): (fn(_) -> _, _) = match identity {
+                    Some(uuid @ IcebergIdentity::Uuid(_)) => {
+                        (Succession::SwappedWith, uuid.clone())
+                    }
+                    _ => (Succession::RenamedFrom, IcebergIdentity::Moved),
+                };
+                let columns = displaced.as_ref().unwrap_or(table).definition.schema.clone();
+                let unknown = Statistics {
+                    columns: vec![Default::default(); columns.fields().len()],
+                    ..Default::default()
+                };
+                let left = TableDefinition { schema: columns, ..table.definition.clone() };
+                edits.extend(replace(
+                    left.with_iceberg_identity(identity),
+                    unknown,
+                    meaning(&former),
+                )?);
+                Some(succession(table.definition.full_name()))
+            }
+            None => identity.is_some_and(IcebergIdentity::is_seen).then_some(Succession::Unknown),
+        };
+        edits.extend(succession.map(|it| Edit::Directory(DirectoryChange::Succeed(name, it))));
+        self.edit(edits)
+    }
+}
+
+impl TableDefinition {
+    pub fn iceberg_identity(&self) -> &IcebergIdentity {
+        match &self.format {
+            Format::Iceberg(it) => &it.identity,
+            _ => &IcebergIdentity::ByName,
+        }
+    }
+
+    pub fn with_iceberg_identity(mut self, identity: IcebergIdentity) -> Self {
+        if let Format::Iceberg(it) = &mut self.format {
+            it.identity = identity;
+        }
+        self
+    }
 }
 
 impl Directory {
@@ -63,6 +143,7 @@ impl Directory {
         let schema = table.full_name().schema;
         let is_own = |(catalog, parts): (&AttachedCatalog, &[String])| {
             let own = catalog.table(parts, &table.full_name().name);
+            let own = own.with_iceberg_identity(table.iceberg_identity().clone());
             (&own.location, &own.format) == (&table.location, &table.format)
         };
         match self.namespace_of(&schema).is_none_or(is_own) {
@@ -105,6 +186,40 @@ impl Directory {
         Ok(())
     }
 
+    pub(super) fn succeed(
+        &mut self,
+        who: &Principal,
+        name: &QualifiedName,
+        succession: &Succession,
+    ) -> Result<()> {
+        who.require_admin("follow a catalog")?;
+        let displaced = self.relation(name)?.clone();
+        let rights = match succession {
+            Succession::Unknown => RelationEntry {
+                owner: who.role,
+                acl: self.acl_of_new(self.schema_of(&displaced), who.role),
+                column_acls: Default::default(),
+                ..displaced.clone()
+            },
+            Succession::RenamedFrom(former) | Succession::SwappedWith(former) => {
+                self.relation(former)?.clone()
+            }
+        };
+        if let Succession::SwappedWith(_) = succession {
+            self.relation_mut(rights.id).take_rights_of(displaced.clone());
+        }
+        self.relation_mut(displaced.id).take_rights_of(rights);
+        Ok(())
+    }
+
+    /// Whether a new table of `creator` in its schema would let anybody do more than this one does.
+    pub fn lacks_default_grants(&self, table: &RelationEntry, creator: RoleId) -> bool {
+        let defaults = self.acl_of_new(self.schema_of(table), creator);
+        defaults.grants().filter(|it| it.grantee != creator).any(|default| {
+            !table.acl.to(&[default.grantee]).any(|it| it.privilege == default.privilege)
+        })
+    }
+
     /// For a change that only the schema's own catalog could make.
     pub(super) fn check_not_attached(&self, schema: SchemaId) -> Result<()> {
         let SchemaEntry { name, namespace, .. } = &self.schemas[&schema];
@@ -112,6 +227,13 @@ impl Directory {
             Err(is_attached(name)
                 .with_hint(format!("Make the change in that catalog, or DETACH {catalog}.")))
         })
+    }
+}
+
+impl RelationEntry {
+    fn take_rights_of(&mut self, other: Self) {
+        let Self { owner, acl, column_acls, row_security, .. } = other;
+        *self = Self { owner, acl, column_acls, row_security, ..self.clone() };
     }
 }
 
@@ -134,6 +256,7 @@ impl AttachedCatalog {
                 table,
                 warehouse,
                 snapshot: None,
+                identity: IcebergIdentity::Unseen,
             }),
         }
     }

@@ -115,6 +115,8 @@ pub enum DirectoryChange {
         schema: String,
         namespace: Option<Namespace>,
     },
+    /// The name stands for another table of its attached catalog.
+    Succeed(QualifiedName, super::Succession),
 }
 
 impl DirectoryChange {
@@ -236,6 +238,7 @@ impl Directory {
             Policies(table, change) => self.change_policies(who, table, change)?,
             Detach(name) => self.detach(who, name)?,
             SetNamespace { schema, namespace } => self.set_namespace(who, schema, namespace)?,
+            Succeed(name, succession) => self.succeed(who, name, succession)?,
             Grant(object, change) => return self.grant(who, object, change),
             ReassignOwned { from, to } => self.reassign(who, from, to)?,
             RevokeAllFrom(role) => {
@@ -389,13 +392,17 @@ impl Directory {
             self.add_schema(id, &name.schema, RoleId::CLUSTER);
         }
         let (schema, owner) = (self.schema(&name.schema)?, who.role);
-        let acl = schema.defaults.get(&owner).into_iter().fold(self.first_acl(owner), Acl::with);
         self.add_relation(RelationEntry {
-            acl,
+            acl: self.acl_of_new(schema, owner),
             ..RelationEntry::new(id, schema.id, &name.name, owner, kind)
         });
         self.bind_waiting_views(who, id);
         Ok(id)
+    }
+
+    /// With the default privileges of `owner`.
+    pub(super) fn acl_of_new(&self, schema: &SchemaEntry, owner: RoleId) -> Acl {
+        schema.defaults.get(&owner).into_iter().fold(self.first_acl(owner), Acl::with)
     }
 
     /// Fails unless `who` may create a relation that messages call `noun`, or `replace` one.

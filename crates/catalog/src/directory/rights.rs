@@ -136,6 +136,25 @@ impl Directory {
         if is_admin && !who.acts_for(role) { RoleId::CLUSTER } else { role }
     }
 
+    /// The role of this name, if `who` acts for it, or administers something on which it has a grant. Any other
+    /// name fails like one that no role has.
+    pub fn role_known_to(&self, who: &Principal, name: &str) -> Result<RoleId> {
+        let role = self.role_id(name)?;
+        let is_in = |acl: &Acl| acl.to(&[role]).next().is_some();
+        let own_relations = self.relations().filter(|it| who.acts_for(it.owner));
+        let own_schemas = self.schemas().filter(|it| who.acts_for(it.owner));
+        let own_groups = self.roles.values().map(|it| &it.members).filter(|members| {
+            members.grants().any(|it| it.is_grantable && who.acts_for(it.grantee))
+        });
+        let mut lists = own_relations
+            .flat_map(|it| it.column_acls.values().chain([&it.acl]))
+            .chain(own_schemas.map(|it| &it.acl))
+            .chain(own_groups);
+        (who.acts_for(role) || lists.any(is_in))
+            .then_some(role)
+            .ok_or_else(|| crate::users::undefined(name))
+    }
+
     /// `role`, as it would be in the session of `who`. A view's owner reads its tables so.
     pub fn principal_beside(&self, who: &Principal, role: RoleId) -> Principal {
         Principal { temporary_schema: who.temporary_schema.clone(), ..self.principal_of(role) }

@@ -33,9 +33,12 @@ pub enum RowCheck {
     /// The old one.
     ToUpdate,
     ToDelete,
+    /// A statement that reads its table must be able to read the rows that it leaves there.
+    InsertedIsVisible,
+    UpdatedIsVisible,
 }
 
-const USES: [RowUse; 8] = [
+const USES: [RowUse; 10] = [
     RowUse::Select,
     RowUse::Update,
     RowUse::Delete,
@@ -44,6 +47,8 @@ const USES: [RowUse; 8] = [
     RowUse::Verdict(RowCheck::Updated),
     RowUse::Verdict(RowCheck::ToUpdate),
     RowUse::Verdict(RowCheck::ToDelete),
+    RowUse::Verdict(RowCheck::InsertedIsVisible),
+    RowUse::Verdict(RowCheck::UpdatedIsVisible),
 ];
 
 /// A row must pass one condition of each list.

@@ -60,6 +60,7 @@ pub async fn define(
     let sample = Sample::of(&files, &csv, &lister.places).await?;
     csv.is_inferred = table.schema.fields().is_empty();
     csv.quotes_whole_fields = !table.declared;
+    csv.name_shapes = empty::shapes_of(&files).to_remember();
     table.schema = match csv.json {
         Some(_) => {
             let is_checked = !stated.other_keys && !table.declared;
@@ -155,7 +156,7 @@ async fn find(
     if files.is_empty() {
         return Err(search.found_nothing(&table.location));
     } else if csv.header {
-        empty::check(&files, &table.location, &search, &lister.places).await?;
+        empty::check(&files, &table.location, csv, &search, &lister.places).await?;
     }
     let is_packed = |file: &&File| {
         let extension = file.location.rsplit('.').next().unwrap_or_default();

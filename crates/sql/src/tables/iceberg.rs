@@ -5,6 +5,7 @@
 //! - What cannot be read rightly is refused by name, and never left out.
 //! - Every file, of metadata or of data, must be under an allowed path.
 
+mod arrival;
 mod attached;
 mod columns;
 mod commit;
@@ -152,6 +153,11 @@ impl Snapshot {
 
     pub fn columns(&self) -> SchemaRef {
         columns::of(&self.0.schema)
+    }
+
+    /// False if another table has taken the name of an attached `table`.
+    pub fn is_of(&self, table: &TableDefinition) -> bool {
+        arrival::is_described_by(table, &self.0.metadata)
     }
 
     /// The columns, with what a worker needs to find them in a file.

@@ -50,6 +50,8 @@ pub struct Modification {
     has_join: bool,
     /// The keys that `ON CONFLICT` is about.
     arbiters: Vec<Vec<usize>>,
+    /// Whether `ON CONFLICT` names it, and so reads it.
+    names_its_key: bool,
 }
 
 struct Action {

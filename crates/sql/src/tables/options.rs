@@ -105,7 +105,9 @@ impl Options {
         let snapshot = self.take("snapshot").map(|id| {
             id.parse().map_err(|_| invalid(format!("\"{id}\" is not the id of a snapshot")))
         });
-        Ok(Iceberg { table, warehouse: self.take("warehouse"), snapshot: snapshot.transpose()? })
+        let (warehouse, identity) =
+            (self.take("warehouse"), pivotwell_protocol::IcebergIdentity::ByName);
+        Ok(Iceberg { table, warehouse, snapshot: snapshot.transpose()?, identity })
     }
 
     pub fn finish(self) -> Result<()> {

@@ -143,6 +143,7 @@ pub struct SentQuery {
     schema: SentSchema,
     counted: Vec<(String, Rows)>,
     outline: Option<String>,
+    has_unwatched_sums: bool,
     rights: Vec<pivotwell_catalog::UsedRight>,
 }
 
@@ -440,10 +441,20 @@ impl RemoteFiles {
 }
 
 impl From<Lowered> for SentQuery {
-    fn from(Lowered { query, program, schema, counted, outline, rights }: Lowered) -> Self {
+    fn from(lowered: Lowered) -> Self {
+        let Lowered { query, program, schema, counted, outline, has_unwatched_sums, rights } =
+            lowered;
         let counted = counted.into_iter().map(|(it, rows)| (it.definition.name.clone(), rows));
         let (program, schema) = (program.encode(), SentSchema(schema));
-        Self { query, program, schema, counted: counted.collect(), outline, rights }
+        Self {
+            query,
+            program,
+            schema,
+            counted: counted.collect(),
+            outline,
+            has_unwatched_sums,
+            rights,
+        }
     }
 }
 

@@ -92,6 +92,17 @@ impl NameShapes {
         }
     }
 
+    /// Those that a table remembers, for when all files of one shape have been emptied.
+    pub fn to_remember(&self) -> Vec<String> {
+        const MOST: usize = 64;
+        self.shapes.iter().sorted().take(MOST).cloned().collect()
+    }
+
+    pub fn with(mut self, remembered: &[String]) -> Self {
+        self.shapes.extend(remembered.iter().cloned());
+        self
+    }
+
     /// Whether an empty file is more likely one more of them than the mark of a job or of a folder.
     pub fn fit(&self, location: &str) -> bool {
         let own = Name::of(location);

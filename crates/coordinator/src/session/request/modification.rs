@@ -88,13 +88,17 @@ impl Request {
             let (_, rows) = self.bind(pinned).await?;
             let defaults = self.defaults(insertion, rows.schema().fields().len()).await?;
             // As in PostgreSQL, a row must pass even if it then meets a conflict.
-            let verdicts = self.verdicts(insertion, &[RowCheck::Inserted]).await?;
-            let rows = insertion.check_policies(insertion.assign(rows, defaults)?, verdicts);
-            proposed = Some(rows.map_err(to_error)?);
+            let verdicts = self.verdicts(insertion, modification.checks_of_proposed()).await?;
+            proposed = Some((insertion, insertion.assign(rows, defaults)?, verdicts));
         }
         let verdicts = self.verdicts(target, &modification.row_checks()).await?;
         let pinned = self.pin_changed(modification).await?;
         let (state, query) = self.bind(pinned).await?;
+        let proposed = proposed.map(|(insertion, rows, verdicts)| {
+            insertion.check_policies(rows, modification.needed(verdicts, &query))
+        });
+        let proposed = proposed.transpose().map_err(to_error)?;
+        let verdicts = modification.needed(verdicts, &query);
         let existing = if summary.sets_keys { self.existing_rows(target).await? } else { None };
 
         let written = column_names(&query).into_iter().zip(query.schema().fields().to_vec());

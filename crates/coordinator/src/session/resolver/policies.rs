@@ -27,6 +27,9 @@ pub fn row_filter(
         RowUse::Verdict(RowCheck::Updated) => &[(Update, New)],
         RowUse::Verdict(RowCheck::ToUpdate) => &[(Update, Existing)],
         RowUse::Verdict(RowCheck::ToDelete) => &[(Delete, Existing)],
+        RowUse::Verdict(RowCheck::InsertedIsVisible | RowCheck::UpdatedIsVisible) => {
+            &[(Select, Existing)]
+        }
     };
     let mut filter = RowFilter::new();
     for any in wanted.iter().flat_map(|&(command, rows)| table.conditions(who, command, rows)) {

@@ -5,7 +5,7 @@
 use std::cell::LazyCell;
 use std::collections::HashMap;
 
-use pivotwell_protocol::{Error, File, Result, SqlState};
+use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
 use crate::tables::access::{Place, Places};
 use crate::tables::export::Role;
@@ -15,13 +15,12 @@ use crate::tables::{databricks, keys, walk};
 pub(super) async fn check(
     files: &[File],
     location: &str,
+    csv: &Csv,
     search: &Search,
     places: &Places,
 ) -> Result<()> {
     let mut marks = HashMap::new();
-    let shapes = LazyCell::new(|| {
-        NameShapes::of(files.iter().filter(|it| it.size.0 > 0).map(|it| &*it.location))
-    });
+    let shapes = LazyCell::new(|| shapes_of(files).with(&csv.name_shapes));
     let is_data = |file: &&File| {
         file.location == location
             || search.has_extension(&file.location)
@@ -55,6 +54,10 @@ pub(super) async fn check(
         }
     }
     Ok(())
+}
+
+pub(super) fn shapes_of(files: &[File]) -> NameShapes {
+    NameShapes::of(files.iter().filter(|it| it.size.0 > 0).map(|it| &*it.location))
 }
 
 async fn success_in(folder: &str, places: &Places) -> Result<Option<File>> {

@@ -10,11 +10,12 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_catalog::{
-    Actor, AttachedCatalog, Catalog, Contents, Directory, DirectoryChange, Namespace, PolicyChange,
-    QualifiedName, Statistics, Table, TableDefinition, check_name_length,
+    Actor, AttachedCatalog, Catalog, Contents, Directory, DirectoryChange, Namespace,
+    QualifiedName, Statistics, Table, TableDefinition, check_name_length, is_conflict,
 };
 use pivotwell_protocol::{Bytes, Error, Identity, Result, Rows, SqlState};
 
+use super::arrival::{Arrival, KnownTables, has_row_security, identity_in, settle};
 use super::columns;
 use super::rest::{RestCatalog, TablePath};
 use crate::statistics;
@@ -36,7 +37,7 @@ pub struct CatalogListing {
     /// It is for `ATTACH`.
     is_first: bool,
     new_schemas: Vec<(String, Parts)>,
-    new_tables: Vec<(TableDefinition, Statistics)>,
+    new_tables: Vec<Arrival>,
     new_columns: Vec<(Arc<Table>, SchemaRef)>,
     gone_tables: Vec<Arc<Table>>,
     gone_schemas: Vec<String>,
@@ -56,15 +57,17 @@ impl CatalogListing {
     /// `catalog` is a transaction's, whose later edits must say again who makes them.
     fn apply(mut self, catalog: &Catalog) -> Result<()> {
         use DirectoryChange::{CreateSchema, DropSchema, SetNamespace};
-        let Contents { tables, directory, .. } = catalog.contents()?;
+        let directory = catalog.contents()?.directory;
         // It may have been detached, or followed by another coordinator.
         if *directory.attached_catalog(&self.catalog.name)? != self.catalog {
             return Err(pivotwell_catalog::conflict(&self.catalog.name));
         }
         let is_current =
-            |it: &Table| tables.get(&it.definition.name).is_some_and(|now| now.id == it.id);
+            |it: &Table| catalog.table(&it.definition.name).is_some_and(|now| now.id == it.id);
         self.new_schemas.retain(|(name, _)| directory.namespace_of(name).is_none());
-        self.new_tables.retain(|(it, _)| directory.relation(&it.full_name()).is_err());
+        self.new_tables.retain(|Arrival { definition: it, .. }| {
+            directory.relation(&it.full_name()).is_err() || catalog.table(&it.name).is_some()
+        });
         self.gone_schemas.retain(|it| directory.namespace_of(it).is_some());
         catalog.act_as(owner_of(&self.catalog, &directory));
         catalog.change_directory(self.new_schemas.into_iter().flat_map(|(name, parts)| {
@@ -73,7 +76,7 @@ impl CatalogListing {
             [create, SetNamespace { schema: name, namespace }]
         }))?;
         let are_closed = !self.is_first && has_row_security(&self.catalog, &directory);
-        create(catalog, self.new_tables, are_closed)?;
+        settle(catalog, self.new_tables, are_closed)?;
         let gone = self.gone_tables.iter().filter(|it| is_current(it));
         let gone = gone.map(|it| it.definition.name.clone()).collect_vec();
         if !gone.is_empty() {
@@ -150,7 +153,15 @@ impl Tables {
             }
         }
 
-        let mut wanted = Vec::new();
+        // A table that is gone may have been renamed to a known name. Once it is dropped here, it would get the
+        // default privileges there.
+        let is_guarded = |it: &Arc<Table>| {
+            directory
+                .entry_of(it)
+                .is_some_and(|it| directory.lacks_default_grants(it, catalog.owner))
+        };
+        let all_columns = all_columns || gone_tables.iter().any(is_guarded);
+        let (mut wanted, by_uuid) = (Vec::new(), KnownTables::of(&tables));
         for (parts, names) in &listed {
             let Some((schema, names)) = schemas.get(&parts[..]).zip(names.as_ref()) else {
                 continue;
@@ -169,7 +180,9 @@ impl Tables {
         let (mut new_tables, mut new_columns) = (Vec::new(), Vec::new());
         for (defined, known) in defined {
             match (defined?, known) {
-                (Some(new), None) => new_tables.push(new),
+                (Some(new), known) if known.as_ref().is_none_or(|it| displaces(&new.0, it)) => {
+                    new_tables.push(self.arrival(new, known, &by_uuid).await?)
+                }
                 (Some((now, _)), Some(known))
                     if now.schema != known.definition.schema && !now.schema.fields().is_empty() =>
                 {
@@ -204,13 +217,32 @@ impl Tables {
         self.find_first(names, true).await
     }
 
+    /// For a `table` whose name its catalog has given to another. Returns that one, with its own rights.
+    pub(in crate::tables) async fn successor_of(&self, table: &Table) -> Result<Arc<Table>> {
+        let name = table.definition.name.clone();
+        self.discover(vec![table.definition.full_name()]).await?;
+        self.off_the_runtime(|it| it.catalog.refresh()).await?;
+        let now = self.0.catalog.table(&name).filter(|it| it.id != table.id);
+        now.ok_or_else(|| pivotwell_catalog::conflict(&name))
+    }
+
     async fn find_first(&self, names: Vec<QualifiedName>, may_be_renamed: bool) -> Result<()> {
-        let directory = self.off_the_runtime(|it| it.catalog.outside().directory()).await?;
+        let Contents { tables, directory, .. } = self
+            .off_the_runtime(|it| {
+                let outside = it.catalog.outside();
+                outside.refresh().and_then(|()| outside.contents())
+            })
+            .await?;
         for name in names.iter().filter(|it| is_fit(&it.name)) {
             let Some((catalog, parts)) = directory.namespace_of(&name.schema) else { continue };
             let defined = define(&*self.rest_catalog(catalog)?, catalog, parts, name).await?;
             // A catalog may answer 403 for any name that it does not have.
             if let Some(table) = defined.filter(|it| !it.0.schema.fields().is_empty()) {
+                let known = tables.get(&table.0.name).cloned();
+                if known.as_ref().is_some_and(|it| !displaces(&table.0, it)) {
+                    return Ok(());
+                }
+                let table = self.arrival(table, known, &KnownTables::of(&tables)).await?;
                 let owner = owner_of(catalog, &directory);
                 let is_closed = may_be_renamed && has_row_security(catalog, &directory);
                 return self
@@ -242,39 +274,18 @@ impl Tables {
 }
 
 /// Commits at once. It is no error if another has been first.
-fn register(
-    catalog: &Catalog,
-    table: (TableDefinition, Statistics),
-    owner: Actor,
-    is_closed: bool,
-) -> Result<()> {
+fn register(catalog: &Catalog, arrival: Arrival, owner: Actor, is_closed: bool) -> Result<()> {
     let own = catalog.begin(pivotwell_catalog::Scope::Change);
     own.act_as(owner);
-    match create(&own, vec![table], is_closed).and_then(|()| own.commit(&Default::default())) {
-        Err(error) if error.state == SqlState::DUPLICATE_TABLE => Ok(()),
+    match settle(&own, vec![arrival], is_closed).and_then(|()| own.commit(&Default::default())) {
+        Err(error) if error.state == SqlState::DUPLICATE_TABLE || is_conflict(&error) => Ok(()),
         outcome => outcome,
     }
 }
 
-/// Whether a table that appears in `catalog` could be one with row security, under a new name. Tables are known
-/// only by name, and another may have taken the old one, so it proves nothing that all are still there.
-fn has_row_security(catalog: &AttachedCatalog, directory: &Directory) -> bool {
-    directory.relations().filter(|it| it.row_security.is_enabled).any(|it| {
-        let namespace = directory.namespace_of(&directory.schema_of(it).name);
-        namespace.is_some_and(|(its, _)| its.location == catalog.location)
-    })
-}
-
-/// Closed tables have row security and no policies. `catalog` is a transaction's, so they are never seen open.
-fn create(
-    catalog: &Catalog,
-    tables: Vec<(TableDefinition, Statistics)>,
-    are_closed: bool,
-) -> Result<()> {
-    let closed = tables.iter().filter(|_| are_closed).map(|it| it.0.full_name()).collect_vec();
-    catalog.create_tables(tables)?;
-    let close = |name| DirectoryChange::Policies(name, PolicyChange::Enable(true).into());
-    catalog.change_directory(closed.into_iter().map(close)).map(drop)
+fn displaces(found: &TableDefinition, known: &Table) -> bool {
+    found.iceberg_identity().is_seen()
+        && found.iceberg_identity() != known.definition.iceberg_identity()
 }
 
 /// Who makes its tables: whoever attached it, for as long as they are an administrator.
@@ -340,6 +351,7 @@ async fn define(
         Err(error) if error.state == SqlState::IO_ERROR => return Err(error),
         Err(_) => return Ok(Some((table, Statistics::default()))),
     };
+    table = table.with_iceberg_identity(identity_in(&metadata));
     let without_columns = table.clone();
     table.schema = columns::of(metadata.current_schema());
     if growth::check_depth(&table).is_err() {

@@ -17,6 +17,7 @@ use reqwest::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::arrival::is_described_by;
 use super::target::{Deed, IcebergTarget};
 use crate::tables::Tables;
 
@@ -44,6 +45,12 @@ impl Tables {
         definition.name = new.name.to_string();
         let (rest, path) = self.whereabouts(&definition)?;
         let old = if new.replaces { rest.load_exactly(&path).await? } else { None };
+        // The right to replace it is checked again before the commit, and must be that on this table.
+        if let Some((known, old)) = self.0.catalog.table(&definition.name).zip(old.as_ref())
+            && !is_described_by(&known.definition, old)
+        {
+            self.successor_of(&known).await?;
+        }
         let schema = Arc::new(schema_of(&new, old.as_ref())?);
         let spec = spec_of(&new, &schema, old.as_ref())?;
         if let Some(base) = old {

@@ -11,6 +11,7 @@ use pivotwell_catalog::{ColumnRule, Layout, Table, TableDefinition};
 use pivotwell_protocol::{Error, Format, Result};
 use serde::{Deserialize, Serialize};
 
+use super::arrival::is_described_by;
 use super::rest::{RestCatalog, TablePath};
 use super::{columns, unreadable};
 use crate::tables::Tables;
@@ -46,22 +47,28 @@ pub struct PartitionKey {
 }
 
 impl Tables {
-    /// `None` unless the `table` is Iceberg's.
+    /// `None` unless the `table` is Iceberg's. It comes with its id, which is new if another has taken its name.
     pub async fn iceberg_target(
         &self,
         table: &Table,
         overwrites: bool,
-    ) -> Result<Option<IcebergTarget>> {
+    ) -> Result<Option<(IcebergTarget, i64)>> {
         let Format::Iceberg(name) = &table.definition.format else { return Ok(None) };
         if name.snapshot.is_some() {
             return Err(Error::unsupported("writing to a table that is held at one snapshot"));
         }
         let (rest, path) = self.whereabouts(&table.definition)?;
         let base = rest.load_exactly(&path).await?.ok_or_else(|| rest.no_table(&path))?;
+        if !is_described_by(&table.definition, &base) {
+            let successor = self.successor_of(table).await?;
+            return Box::pin(self.iceberg_target(&successor, overwrites)).await;
+        }
         let (schema, spec) = (base.current_schema().clone(), base.default_partition_spec().clone());
         let deed = if overwrites { Deed::Overwrite } else { Deed::Append };
         let (definition, spec) = (table.definition.clone(), PartitionSpec::clone(&spec));
-        IcebergTarget { definition, rest, path, base, schema, spec, deed }.checked().map(Some)
+        let target =
+            IcebergTarget { definition, rest, path, base, schema, spec, deed }.checked()?;
+        Ok(Some((target, table.id)))
     }
 
     pub(super) fn whereabouts(

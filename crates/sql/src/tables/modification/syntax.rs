@@ -188,6 +188,7 @@ impl RemoteTables {
             actions,
             has_join,
             arbiters: conflict.keys,
+            names_its_key: conflict.is_named,
         })
     }
 }

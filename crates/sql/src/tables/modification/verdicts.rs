@@ -1,9 +1,13 @@
 //! Holds the rows that a statement writes to their table's row policies.
 
-use datafusion::common::Result;
+use std::iter::successors;
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, ident};
-use pivotwell_dialect::algebra::{columns, named, project};
-use pivotwell_dialect::{CHECK_POLICY, RowCheck, apart_from};
+use pivotwell_dialect::algebra::{columns, mentions, named, project};
+use pivotwell_dialect::{CHECK_POLICY, RowCheck, apart_from, reference_to, subquery_of};
+use pivotwell_visit::PlanWalks;
 
 use super::plan::{NEW, OLD, POSITION, widen_first_table};
 use super::{Effect, Modification, Verb};
@@ -35,15 +39,39 @@ impl Modification {
     /// `UPDATE` and `DELETE` do not find the rows that they may not change. The others must refuse them. The
     /// rows that an `INSERT` proposes are checked before.
     pub fn row_checks(&self) -> Vec<RowCheck> {
+        use RowCheck::*;
         let finds_only_those = matches!(self.verb, Verb::Update | Verb::Delete);
-        let all = [RowCheck::ToUpdate, RowCheck::ToDelete, RowCheck::Updated, RowCheck::Inserted];
+        let all = [ToUpdate, ToDelete, Updated, UpdatedIsVisible, Inserted, InsertedIsVisible];
         let is_needed = |check: &RowCheck| {
             let (effect, values) = subject(*check);
             self.actions.iter().any(|it| it.effect == effect)
                 && !(values == OLD && finds_only_those)
                 && !(effect == Effect::Insert && self.proposed.is_some())
+                && (*check != InsertedIsVisible || self.has_returning())
         };
         all.into_iter().filter(is_needed).collect()
+    }
+
+    /// Those of the rows that an `INSERT` proposes.
+    pub fn checks_of_proposed(&self) -> &'static [RowCheck] {
+        match self.names_its_key || self.has_returning() {
+            true => &[RowCheck::Inserted, RowCheck::InsertedIsVisible],
+            false => &[RowCheck::Inserted],
+        }
+    }
+
+    fn has_returning(&self) -> bool {
+        self.query.body.as_select().is_some_and(|it| it.projection.len() > self.item_types.len())
+    }
+
+    /// As in PostgreSQL, a statement that reads no column of its table may leave rows there that it cannot see.
+    /// `query` is its own, as written.
+    pub fn needed(&self, mut verdicts: Verdicts, query: &LogicalPlan) -> Verdicts {
+        use RowCheck::{InsertedIsVisible, UpdatedIsVisible};
+        if !verdicts.is_empty() && !self.names_its_key && !reads_first_table(query) {
+            verdicts.retain(|it| !matches!(it.0, InsertedIsVisible | UpdatedIsVisible));
+        }
+        verdicts
     }
 
     /// `rows` have their actions and their new values.
@@ -66,11 +94,33 @@ impl Modification {
     }
 }
 
+/// Whether a `query` reads any column of the first table of its `FROM`.
+fn reads_first_table(query: &LogicalPlan) -> bool {
+    use LogicalPlan::{Filter, Join, Projection};
+    let above = successors(Some(query), |it| it.inputs().first().copied());
+    let above =
+        Vec::from_iter(above.take_while(|it| matches!(it, Projection(_) | Filter(_) | Join(_))));
+    let Some(table) = above.last().map(|it| it.inputs()[0].schema()) else { return true };
+    let reads = |part: &Expr| match subquery_of(part) {
+        Some(inner) => has_reference_to(&inner.subquery, table),
+        None => part.try_as_col().is_some_and(|it| table.has_column(it)),
+    };
+    above.iter().any(|it| mentions(it, reads))
+}
+
+fn has_reference_to(subquery: &LogicalPlan, table: &DFSchema) -> bool {
+    use TreeNodeRecursion::{Continue, Stop};
+    let search = subquery.apply_with_subqueries_dyn(&mut |node| {
+        Ok(if mentions(node, |it| reference_to(it, table).is_some()) { Stop } else { Continue })
+    });
+    !matches!(search, Ok(Continue))
+}
+
 /// The rows that a check is about, and which of their values.
 fn subject(check: RowCheck) -> (Effect, &'static str) {
     match check {
-        RowCheck::Inserted => (Effect::Insert, NEW),
-        RowCheck::Updated => (Effect::Update, NEW),
+        RowCheck::Inserted | RowCheck::InsertedIsVisible => (Effect::Insert, NEW),
+        RowCheck::Updated | RowCheck::UpdatedIsVisible => (Effect::Update, NEW),
         RowCheck::ToUpdate => (Effect::Update, OLD),
         RowCheck::ToDelete => (Effect::Delete, OLD),
     }

@@ -215,9 +215,9 @@ impl TableServer {
 
     async fn insertion_target(&mut self, name: &str, overwrites: bool) -> Result<InsertionTarget> {
         if let Some(table) = self.tables.catalog().table(name)
-            && let Some(target) = self.tables.iceberg_target(&table, overwrites).await?
+            && let Some((target, id)) = self.tables.iceberg_target(&table, overwrites).await?
         {
-            return self.aim_at(target, table.id);
+            return self.aim_at(target, id);
         }
         *self.iceberg.get_mut() = None;
         let (table, layout) = self.stored(name)?;
@@ -246,7 +246,7 @@ impl TableServer {
     /// The query, with its files. Its program can be sent on, and not be read.
     pub fn restore(
         &self,
-        SentQuery { mut query, program, schema, counted, outline, rights }: SentQuery,
+        SentQuery { mut query, program, schema, counted, outline, has_unwatched_sums, rights }: SentQuery,
     ) -> Result<Lowered> {
         for table in &mut query.tables {
             let Some(number) = list_number(&table.files) else { continue };
@@ -265,6 +265,7 @@ impl TableServer {
             schema: schema.0,
             counted: counted.collect(),
             outline,
+            has_unwatched_sums,
             rights,
         })
     }

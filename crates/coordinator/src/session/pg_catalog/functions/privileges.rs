@@ -69,7 +69,7 @@ fn role(call: &Call, at: usize) -> Result<RoleId> {
     match oid.and_then(|it| snapshot.roles.get(&it)) {
         Some((_, id)) => Ok(*id),
         None if name == PUBLIC => Ok(RoleId::PUBLIC),
-        None => snapshot.directory.role_id(&name),
+        None => snapshot.directory.role_known_to(&snapshot.who, &name),
     }
 }
 
