@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "ours", "referee", "servers"]
@@ -125,10 +124,29 @@ def test_n7_a_long_series_keeps_its_order_past_a_subquery(agree):
         WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0""")
 
 
-@known_issue("past a subquery, a limit takes any rows", strict=False, fails_with="AssertionError")
 def test_n7_so_it_does_under_a_limit(agree):
     agree("""SELECT g FROM generate_series(1, 1200000) g
         WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0 LIMIT 20""")
+
+
+@pytest.mark.parametrize(
+    "setting", ["pivot_chaos = 5", "pivot_chaos = 6", "join_strategy = shuffle"]
+)
+def test_n7_and_under_any_plan(ours, setting):
+    sql = """SELECT g FROM generate_series(1200000, 1, -1) g
+        WHERE g % 100000 IN (SELECT id FROM u WHERE id = 1) LIMIT 5 OFFSET 1"""
+    with ours.transaction():
+        found = outcome(ours, f"SET LOCAL pivotwell.{setting}; {sql}")
+    assert found == [(n,) for n in range(1_000_001, 600_000, -100_000)]
+
+
+@pytest.mark.parametrize("test", ["NOT EXISTS (SELECT FROM u WHERE id = g)", "g NOT IN (FROM u1)"])
+def test_n7_the_first_free_number_does_not_wait_for_the_last(ours, test):
+    sql = f"""WITH u1 AS (SELECT id FROM u WHERE id IS NOT NULL)
+        SELECT g FROM generate_series(1, {{}}) g WHERE {test} LIMIT 3"""
+    first = outcome(ours, sql.format(1000))
+    assert len(first) == 3
+    assert outcome(ours, f"SET statement_timeout = '60s'; {sql.format(10**12)}") == first
 
 
 @pytest.mark.parametrize("last", [900_000, 3_000_000])

@@ -10,6 +10,10 @@
 
 **Cost.** A slow slice holds back those after it. A query's tables have one more field.
 
-**Past a subquery** only a sort of all rows keeps the order. It is made for a client if the series fits an `integer`. Left: under a limit, which must not wait for the last row.
+**Past a subquery** only a sort of all rows keeps the order. It is made for a client if the series has up to 2³² items, since nobody reads all of a longer one.
+
+**Under a limit** that sort is always made, as a top-N. To have it alone would make the search for a first free id wait for two billion rows. So the early end now passes
+broadcast joins that the series probes: the slices are ranges of it, the first ones short, and the leading slices count as enough. That is decided for each stage as it is launched, since a
+pivot may have put another table first. Then, or if the other side is too large to broadcast, the whole series is read.
 
 **Tests.** `test_n7_…` in `tests/test_implied_order.py`.

@@ -19,7 +19,6 @@ def test_a_case_of_a_volatile_null_raises_the_errors_of_its_branches(both_refuse
         FROM u WHERE id = 1""")
 
 
-@known_issue("the rows are numbered anew at the commit", fails_with="AssertionError")
 def test_a_seeded_sample_of_a_transactions_rows_outlasts_its_commit(ours):
     ours.execute("CREATE TABLE sampled AS SELECT n FROM generate_series(1, 1000) g (n)")
     ours.execute("DELETE FROM sampled WHERE n % 3 = 0")

@@ -81,6 +81,8 @@ pub struct Manifest {
     /// The revision at which rows were last added or deleted. A compaction does neither.
     pub appended: u64,
     pub dropped: Option<u64>,
+    /// The [number](row_numbers) that the next row to be committed gets.
+    pub next_row: u64,
     /// Those that hold the table's rows.
     pub files: FileTree,
     /// Those of `files` that a compaction may take.

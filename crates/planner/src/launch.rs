@@ -34,7 +34,7 @@ use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
 use crate::slicing::{Cutter, Portion, Slicer, room_for_slices};
 use crate::stage::{Launched, Stage, StageScan};
-use crate::translate::comes_sorted;
+use crate::translate::follows_series;
 use crate::{legality, nearest};
 
 /// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
@@ -305,9 +305,10 @@ impl Planner {
             let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
             let first_of_series = match storage.reader {
                 Some(Operator::Sort { keys, fetch })
-                    if comes_sorted(&input, keys, &self.estimates) =>
+                    if let &[key] = &keys[..]
+                        && follows_series(&input, key, &self.estimates) =>
                 {
-                    fetch.map(Rows)
+                    fetch.map(|it| (key, Rows(it)))
                 }
                 _ => None,
             };
@@ -317,8 +318,9 @@ impl Planner {
                 .map(|reader| enough_for(reader, &self.estimates))
                 .unwrap_or_default();
             let exchange = self.estimates.exchange_mut(filling.exchange);
-            (exchange.enough, exchange.by_round) = (enough.or(first_of_series), by_round);
-            exchange.leading = first_of_series.map(|_| Rows(0));
+            (exchange.enough, exchange.by_round) =
+                (enough.or(first_of_series.map(|it| it.1)), by_round);
+            exchange.leading = first_of_series.map(|(key, _)| (key, Rows(0)));
             exchange.has_one_reader = storage.reader.is_some();
             exchange.required = storage.required.to_vec();
             filling.sketched = demand.keys.clone();
@@ -378,8 +380,13 @@ impl Planner {
                 self.is_paused = true;
                 continue;
             }
-            if streams || self.estimates.exchange(sink.exchange).leading.is_some() {
-                pipeline.keep_order(&self.estimates);
+            match self.estimates.exchange(sink.exchange).leading {
+                // A pivot may have put another table first.
+                Some((key, _)) if follows_series(input, key, &self.estimates) => {
+                    pipeline.take_items_in_turn()
+                }
+                _ if streams => pipeline.keep_order(&self.estimates),
+                _ => {}
             }
             let mut fragment = pipeline.fragment(sink.clone());
             if self.costs.adaptive {

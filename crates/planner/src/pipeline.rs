@@ -206,6 +206,17 @@ impl Pipeline {
         }
     }
 
+    /// Gives each slice of a series the items after those of the one before, unless a join needs them by bucket.
+    pub fn take_items_in_turn(&mut self) {
+        let is_broadcast = |step: &Step| match step {
+            Step::Join(join) => join.build.broadcast.is_some(),
+            Step::Apply(_) => true,
+        };
+        if self.cut == Cut::Anywhere && self.steps.iter().all(is_broadcast) {
+            self.cut = Cut::Rows;
+        }
+    }
+
     /// Arranges to meet a build side bucket by bucket, if the rows are already hashed by `keys`.
     pub fn try_align(&mut self, keys: &[ColumnId]) -> bool {
         let hashed = matches!(&self.layout, Some(Layout::Hashed(by)) if by == keys);

@@ -410,14 +410,16 @@ impl Planner {
         stage.commit(slice, &finished.counts);
         self.allowance.earn(stage.forecast.commit(slice, &finished.counts));
         let (complete, count_varies) = (stage.slices_left == 0, stage.count_varies);
-        let (mut decisive, leading) = (complete, stage.sample.written);
+        let is_in_turn = stage.cut == crate::pipeline::Cut::Rows;
+        let (mut decisive, leading) =
+            (complete, if is_in_turn { stage.sample.written } else { Rows(0) });
         self.record_spills(id, &finished.counts);
         self.record_searches(id, &finished.counts);
         for output in &finished.outputs {
             let exchange = self.estimates.exchange_mut(output.exchange);
             let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
             exchange.add(holder, output, count_varies);
-            exchange.leading = exchange.leading.and(Some(leading));
+            exchange.leading = exchange.leading.map(|(key, _)| (key, leading));
             decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
             decisive |= exchange.has_enough();
         }

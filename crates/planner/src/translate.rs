@@ -231,18 +231,30 @@ impl Translator<'_> {
 }
 
 /// Whether `plan` only filters, projects and limits a series whose own order these `keys` are.
-pub(crate) fn comes_sorted(plan: &Plan, keys: &[SortKey], estimates: &Estimates) -> bool {
-    match (plan, keys) {
-        (Plan::Source(source), &[key]) if let Origin::Table(scan) = &source.origin => {
+fn comes_sorted(plan: &Plan, keys: &[SortKey], estimates: &Estimates) -> bool {
+    matches!(keys, &[key] if follows_series(plan, key, estimates)) && plan.joins().is_empty()
+}
+
+/// Whether each row of `plan` comes from one item of a series, and has it as this `key`. The first rows by that
+/// key then come from the first items.
+pub(crate) fn follows_series(plan: &Plan, key: SortKey, estimates: &Estimates) -> bool {
+    match plan {
+        Plan::Source(source) if let Origin::Table(scan) = &source.origin => {
             estimates.tables[scan.table.index()].sorted_by == Some(key)
         }
-        (Plan::Apply(apply), &[key]) => match &apply.operator {
+        Plan::Join(join) if !join.kind.preserves(Side::Build) => {
+            follows_series(&join.probe, key, estimates)
+        }
+        Plan::Apply(apply) => match &apply.operator {
             Operator::Filter(_) | Operator::Limit { .. } => {
-                comes_sorted(&apply.input, keys, estimates)
+                follows_series(&apply.input, key, estimates)
+            }
+            Operator::Sort { keys, .. } if keys[..] == [key] => {
+                follows_series(&apply.input, key, estimates)
             }
             Operator::Project(columns) => columns.iter().any(|&(own, value)| {
                 matches!(value, Value::Column(column) if own == key.column
-                    && comes_sorted(&apply.input, &[SortKey { column, ..key }], estimates))
+                    && follows_series(&apply.input, SortKey { column, ..key }, estimates))
             }),
             _ => false,
         },

@@ -31,7 +31,7 @@ impl ManifestStore {
             new.sort_replaced_files();
         }
         let sql = "SELECT id, purged, changed, dropped, copies, layout, name, appended,
-                       valid_from, retention, oldest_ended, oldest_valid_to, relation, owner
+                       valid_from, retention, oldest_ended, oldest_valid_to, relation, owner, next_row
                    FROM stored_tables WHERE changed > $1";
         let changed = db.rows(sql, &values![old.revision])?;
         // All removals come first, since a commit moves files from a write's manifest to a table's.
@@ -60,9 +60,9 @@ impl ManifestStore {
             let files = read_changed_files(db, table, layout.copies, since)?;
             let (changed, dropped) = (row.get(2)?, row.get(3)?);
             let (name, appended) = (row.get(6)?, row.get(7)?);
-            let retained = Retained::read(row, 8)?;
+            let (retained, next_row) = (Retained::read(row, 8)?, row.get(14)?);
             let mut manifest =
-                Manifest { name, layout, changed, appended, dropped, retained, ..known };
+                Manifest { name, layout, changed, appended, dropped, next_row, retained, ..known };
             let purged = if since > 0 { purged_since(db, table, since)? } else { Vec::new() };
             manifest.apply(purged, files, &mut new.files, &new.backups);
             new.tables.insert(table, Arc::new(manifest));

@@ -209,11 +209,9 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
                 // One slice keeps its order, and without a sort it ends as soon as the limit is reached.
                 Reader::Limit if series.is_one_slice => moved == Moved::Joined,
                 // The planner ends such a sort as soon as the first slices have enough rows.
-                Reader::Limit => moved == Moved::Filtered || !series.is_long,
+                Reader::Limit => moved != Moved::Gathered || !series.is_long,
                 // Nobody reads all of a longer one, so its first rows must not wait for its last.
-                Reader::Client => {
-                    (!series.is_long || series.fits_integer) && moved == Moved::Joined
-                }
+                Reader::Client => !series.is_endless && moved == Moved::Joined,
             };
         }
         _ => return moved == Moved::Joined,
@@ -633,6 +631,8 @@ struct Series {
     is_one_slice: bool,
     /// To sort all of it would keep a limit waiting too long.
     is_long: bool,
+    /// It has more items than there are `integer`s.
+    is_endless: bool,
 }
 
 const SHORT_SERIES: u64 = 100_000;
@@ -649,6 +649,7 @@ fn series_of(scan: &TableScan) -> Option<Series> {
         fits_integer: [series.start(), series.end()].iter().all(|it| i32::try_from(**it).is_ok()),
         is_one_slice: steps <= SHORT_SERIES,
         is_long: steps > LONG_SERIES,
+        is_endless: steps > u32::MAX.into(),
     })
 }
 

@@ -53,8 +53,9 @@ pub struct Exchange {
     /// The limit takes the first rows by this number of a recursion's round. So with enough rows no
     /// further round is begun, but those that have begun are finished.
     pub by_round: Option<ColumnId>,
-    /// If its reader takes the first rows of a series: those of the slices up to the first that has yet to commit.
-    pub leading: Option<Rows>,
+    /// If its reader takes the first rows by this key of a series: those of the slices up to the first that has yet
+    /// to commit.
+    pub leading: Option<(pivotwell_protocol::SortKey, Rows)>,
     /// An output with no rows is never lost, but can be made again for the sake of another that its
     /// slice wrote, and then have some. So none is passed over, and nothing is pruned for it.
     pub may_gain_rows: bool,
@@ -189,7 +190,7 @@ impl Exchange {
     /// Whether it may be sealed at once. Rows that may not come back if they are lost count only as
     /// far as there are enough without any one holder.
     pub fn has_enough(&self) -> bool {
-        let rows = self.leading.unwrap_or(self.size.rows).0;
+        let rows = self.leading.map_or(self.size.rows, |it| it.1).0;
         let Some(Rows(enough)) = self.enough.filter(|enough| rows >= enough.0) else {
             return false;
         };

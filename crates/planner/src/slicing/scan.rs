@@ -87,7 +87,12 @@ impl Slicer<'_> {
     /// All slices of a series at once, each of which follows the one before.
     fn cut_in_order(&self, scan: &Scan, read: &Positions, count: usize) -> Vec<Portion> {
         let count = (count.min(self.at_most) as u64).min(read.len()).max(1);
-        let parts = read.split(divide(0..read.len(), count).map(|part| part.end - part.start));
+        // Past a join, a slice finds its first rows only once it has seen all. So the first slices are short.
+        let has_joins = self.fragment.joins().next().is_some();
+        let short = std::iter::successors(has_joins.then_some(FIRST_ROWS), |it| it.checked_mul(4));
+        let short = Vec::from_iter(short.take_while(|rows| *rows < read.len() / count / 4));
+        let rest = divide(short.iter().sum()..read.len(), count).map(|part| part.end - part.start);
+        let parts = read.split(short.into_iter().chain(rest));
         let mut portions: Vec<_> = parts.map(Portion::of_positions).collect();
         skipping::deal(&mut portions, &scan.rows.positions().without(read));
         if portions.len() > 1 && self.is_awaited(scan) {

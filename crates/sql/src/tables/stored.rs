@@ -147,7 +147,7 @@ impl Tables {
                 }
                 _ => committed.next().unwrap_or_default(),
             };
-            let entries = self.own_entries(&before, own)?;
+            let entries = self.own_entries(table, &before, own)?;
             files.push(before.with_own(entries));
         }
         Ok(files)
@@ -157,8 +157,15 @@ impl Tables {
     ///
     /// It fails if another has since changed one of those rows. The transaction can then not commit, and
     /// would see two versions of the row.
-    fn own_entries(&self, committed: &TableSnapshot, own: &Written) -> Result<Vec<Arc<FileEntry>>> {
-        let mut entries = numbered_entries(committed, &own.files);
+    fn own_entries(
+        &self,
+        table: &Table,
+        committed: &TableSnapshot,
+        own: &Written,
+    ) -> Result<Vec<Arc<FileEntry>>> {
+        let manifests = self.0.catalog.manifest_store().last_read();
+        let next_row = manifests.tables.get(&table.id).map_or(0, |it| it.next_row);
+        let mut entries = numbered_entries(next_row, &own.files);
         let is_there =
             |id| entries.contains_key(&Some(id)) || self.entry_in(committed, id).is_some();
         let (unmoved, moved): (RowsByFile, _) =
@@ -245,18 +252,20 @@ impl Tables {
     }
 }
 
-/// The entries of a transaction's `own` files. Their rows are numbered on from the `committed` ones, as they
+/// The entries of a transaction's `own` files. Their rows are numbered on from the table's `next_row`, as they
 /// will be once it has committed. A seeded sample goes by that.
 fn numbered_entries(
-    committed: &TableSnapshot,
+    next_row: u64,
     own: &[Arc<WrittenFile>],
 ) -> BTreeMap<Option<FileId>, Arc<FileEntry>> {
-    let mut next = committed.files().summary().rows.0;
+    // Restored files bring their numbers along.
+    let restored = own.iter().flat_map(|it| &it.file.stored).flat_map(|it| &it.row_numbers);
+    let mut next = restored.map(|run| run.end).fold(next_row, u64::max);
     let entries = izip!(own, 0..).map(|(written, at)| {
-        let (mut written, first) = (WrittenFile::clone(written), next);
-        next += written.rows().0;
+        let (mut written, rows) = (WrittenFile::clone(written), written.rows().0);
         if let Some(stored) = written.file.stored.as_mut().filter(|it| it.row_numbers.is_empty()) {
-            stored.row_numbers.push(first..next);
+            stored.row_numbers.push(next..next + rows);
+            next += rows;
         }
         (written.stored_id(), written.uncommitted_entry(at))
     });
