@@ -128,6 +128,8 @@ def test_a_cluster_comes_back_on_other_workers_with_its_users_and_rights(tmp_pat
         with new.connect() as db:
             db.execute("CREATE TABLE tried AS SELECT 1 AS n")
             db.execute("DROP TABLE tried")
+            assert refusal(db, f"RESTORE CLUSTER FROM '{folder}'") == "55000"
+            db.execute("VACUUM")
             assert "more copies" in notices_of(db, f"RESTORE CLUSTER FROM '{folder}'")
         with new.connect() as db:
             after = [db.execute(sql).fetchall() for sql in EVERYTHING]

@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import time
 from collections.abc import Iterator
 from datetime import datetime
 
@@ -90,7 +91,8 @@ def test_a_steady_feed_retains_no_file(db):
     for key in range(3, 19):
         db.execute(f"INSERT INTO t VALUES ({key})")
         versions.append((now(db), key))
-    wait_until(lambda: of_table(db, "files") < 8, "a compaction")
+    # Seven of the 17 files can be left beside the one that has the others.
+    wait_until(lambda: of_table(db, "files") <= 8, "a compaction")
     assert of_table(db, "retained_bytes") == 0
     assert all([row[0] for row in rows(db, at)] == [*range(1, key + 1)] for at, key in versions)
 
@@ -242,6 +244,31 @@ def test_the_past_makes_way_for_a_write_that_would_otherwise_fit(tmp_path):
             db.execute(f"CREATE TABLE t AS {NOISE}")
         assert db.execute("SELECT count(*) FROM t").fetchone() == (150000,)
         assert "for want of room" in small.log_of(small.coordinator)
+
+
+def test_but_not_for_a_write_that_reads_it_or_that_can_never_fit(tmp_path):
+    """The disks hold the rows once, and not twice."""
+    small = Cluster(tmp_path / "c", [tmp_path], workers=2, disk="32MiB", environment=KEPT)
+    with small, small.connect() as db:
+        db.execute(f"CREATE TABLE t AS {NOISE.replace('150000', '270000')}")
+        db.execute(f"BACKUP CLUSTER TO '{tmp_path}/vault'")
+        db.execute("CREATE TABLE word AS SELECT 1 AS n")
+        before = now(db)
+        db.execute("DELETE FROM word")
+        assert refusal(db, f"RESTORE TABLE t FROM '{tmp_path}/vault' AS again") == "53100"
+        assert rows(db, before, "word") == [(1,)]
+
+        db.execute("DELETE FROM t WHERE n % 4 = 0")
+        time.sleep(2)
+        assert of_table(db, "retained_bytes") == 0, "a compaction has gone ahead"
+        db.execute("TRUNCATE t")
+        assert refusal(db, f"RESTORE TABLE t TO TIMESTAMP '{before}'") == "53100"
+        past = f"SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{before}'"
+        assert db.execute(past).fetchone() == (270000,)
+
+        db.execute("DROP TABLE t, word")
+        assert refusal(db, f"RESTORE CLUSTER FROM '{tmp_path}/vault'") == "55000"
+        db.execute("UNDROP TABLE t")
 
 
 def test_the_past_outlasts_the_loss_of_the_catalog(tmp_path):

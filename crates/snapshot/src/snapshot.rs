@@ -107,6 +107,12 @@ impl TableSnapshot {
         self.name = SnapshotName::Listed { digest: self.digest };
     }
 
+    /// Of an earlier version: the id of its table, and what lives as long as the snapshot or any clone of it.
+    pub fn past_pin(&self) -> Option<(i64, std::sync::Weak<dyn StoredTable>)> {
+        let SnapshotName::Past { table, .. } = self.name else { return None };
+        Some((table, Arc::downgrade(self.stored.as_ref()?)))
+    }
+
     pub fn name(&self) -> &SnapshotName {
         &self.name
     }

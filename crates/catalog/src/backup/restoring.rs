@@ -47,6 +47,19 @@ impl Contents {
 }
 
 impl Catalog {
+    /// Nor may it have a table that `UNDROP` could bring back, since a restore forgets those.
+    pub fn check_empty(&self) -> Result<()> {
+        let contents = self.contents()?;
+        contents.check_empty()?;
+        let dropped =
+            self.dropped_tables(&contents.directory.principal_of(crate::RoleId::CLUSTER), None)?;
+        let Some((name, _)) = dropped.first() else { return Ok(()) };
+        let message = format!("the cluster is not empty: it has the dropped table {name}");
+        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
+            "Restore into a new cluster. If no dropped table is of any use, VACUUM erases them all.",
+        ))
+    }
+
     pub fn restore_cluster(&self, backup: &BackedUpCatalog, files: &RestoredFiles) -> Result<()> {
         let (mut tables, mut ids, mut edits) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for old in backup.tables() {

@@ -11,12 +11,17 @@ use pivotwell_replication::StoredFile;
 use super::records::file_id;
 use super::{Manifest, ManifestStore, Manifests, REVISION};
 use crate::contents::Edit;
-use crate::{Catalog, Directory, RelationId, RoleId, Row, Table, Transaction, values};
+use crate::{Catalog, Directory, Durability, RelationId, RoleId, Row, Table, Transaction, values};
 
 /// Every coordinator has a record of each in memory.
 const MOST_REPLACED_FILES_OF_A_TABLE: usize = 100_000;
 /// Versions that have lapsed go at most so long afterwards, so that a steady feed's go many at a time.
 const LONGEST_GRACE: Duration = Duration::from_secs(60);
+
+/// Begins the name of a counter for each table whose versions are held. It has the time until which they are.
+const HELD: &str = "held ";
+/// A hold outlasts its write, until the files of one that failed have gone.
+const HOLD: Duration = Duration::from_secs(30);
 
 /// What a manifest says of its table's versions.
 #[derive(Clone, Debug, Default)]
@@ -244,6 +249,31 @@ impl Catalog {
     /// `None` goes back to the cluster's default.
     pub fn set_retention(&self, table: &Arc<Table>, retention: Option<Duration>) -> Result<()> {
         self.edit([Edit::Retention { table: table.clone(), retention }])
+    }
+
+    /// For a while, no coordinator gives up the versions of these tables for want of room.
+    pub fn hold_versions(&self, tables: &[i64]) -> Result<()> {
+        self.database().write_rows(Durability::Soon, |db| {
+            let sql = "INSERT INTO counters VALUES ($1, now_micros() + $2)
+                       ON CONFLICT (name) DO UPDATE SET value = now_micros() + $2";
+            db.execute_each(sql, tables.iter().map(|id| values![format!("{HELD}{id}"), HOLD]))?;
+            let sql = "DELETE FROM counters WHERE name LIKE $1 AND value < now_micros()";
+            db.execute(sql, &values![format!("{HELD}%")]).map(drop)
+        })
+    }
+
+    /// `through` without the tables of the relations that have a [hold](Self::hold_versions).
+    pub fn without_held(&self, mut through: BTreeMap<i64, u64>) -> Result<BTreeMap<i64, u64>> {
+        let sql = "SELECT name FROM counters WHERE name LIKE $1 AND value >= now_micros()";
+        let names: Vec<String> = self
+            .database()
+            .read(|db| db.map(sql, &values![format!("{HELD}%")], |row| row.get(0)))?;
+        let manifests = self.manifests()?;
+        let relation = |table: &i64| manifests.tables.get(table)?.retained.relation;
+        let held =
+            Vec::from_iter(names.iter().filter_map(|it| relation(&it[HELD.len()..].parse().ok()?)));
+        through.retain(|table, _| relation(table).is_none_or(|it| !held.contains(&it)));
+        Ok(through)
     }
 
     /// Forgets the versions of each table that ended by a revision, before their time. It is a commit, so that no

@@ -48,6 +48,7 @@ pub struct Engine {
     pub(super) view_upgrades: ViewUpgrades,
     /// When this coordinator last gave up versions of tables for want of room.
     pub(super) versions_given_up: parking_lot::Mutex<Option<std::time::Instant>>,
+    pub(super) held_versions: parking_lot::Mutex<super::retention::HeldVersions>,
 }
 
 impl Engine {
@@ -96,6 +97,7 @@ impl Engine {
             export_memory,
             view_upgrades: ViewUpgrades::default(),
             versions_given_up: Default::default(),
+            held_versions: Default::default(),
         })
     }
 

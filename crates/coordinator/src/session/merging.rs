@@ -84,7 +84,11 @@ impl Engine {
             else {
                 continue;
             };
-            for mut files in choose(manifest) {
+            let groups = choose(manifest);
+            if self.would_cost_versions(&manifests, manifest, groups.iter().flatten()) {
+                continue;
+            }
+            for mut files in groups {
                 let mut claimed = self.compactions.claimed.lock();
                 files.retain(|file| !claimed.contains(file));
                 if files.len() >= least {

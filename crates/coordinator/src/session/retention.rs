@@ -3,14 +3,19 @@
 //! Their files count towards their owner's limit and fill disks like any others, but a write is never refused
 //! for their sake. Its limit counts only the present tables, and the oldest versions go afterwards. A write that
 //! finds a disk full has all versions with files given up, and runs again.
+//!
+//! The versions that a write reads are held, whichever write lacks room. They may be all that is left of the rows
+//! that it is bringing back.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use chrono::{DateTime, Utc};
-use pivotwell_catalog::{Manifests, Room, is_uncommitted};
-use pivotwell_protocol::Result;
+use pivotwell_catalog::{Manifest, Manifests, Room, is_uncommitted};
+use pivotwell_planner::query::Query;
+use pivotwell_protocol::{Bytes, FileId, Result};
+use pivotwell_snapshot::StoredTable;
 
 use super::stored_limit::StoredLimit;
 use super::{Engine, Interrupt};
@@ -24,7 +29,33 @@ const TIME_TO_DELETE: Duration = Duration::from_secs(3);
 /// Files that a query still reads stay, so a write waits only so long for room.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(60);
 
+/// The tables whose earlier versions writes read, each with what lasts until that write's transaction ends.
+pub(super) type HeldVersions = Vec<(i64, Weak<dyn StoredTable>)>;
+
 impl Engine {
+    /// For the `query` of a write, before it runs.
+    pub(super) async fn hold_versions_of(&self, query: &Query) -> Result<()> {
+        let pins = Vec::from_iter(query.tables.iter().filter_map(|it| it.files.past_pin()));
+        if pins.is_empty() {
+            return Ok(());
+        }
+        self.held_versions.lock().extend(pins);
+        self.renew_holds().await
+    }
+
+    async fn renew_holds(&self) -> Result<()> {
+        let tables = {
+            let mut held = self.held_versions.lock();
+            held.retain(|(_, pin)| pin.strong_count() > 0);
+            Vec::from_iter(held.iter().map(|it| it.0))
+        };
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let catalog = self.catalog().clone();
+        blocking(move || catalog.hold_versions(&tables)).await
+    }
+
     /// Never returns.
     pub async fn forget_versions(self: Arc<Self>) {
         loop {
@@ -45,6 +76,7 @@ impl Engine {
 
     /// Says whether any has gone for want of room.
     async fn forget_what_is_due(self: &Arc<Self>) -> Result<bool> {
+        self.renew_holds().await?;
         if !self.storage.is_keeper() || !self.storage.believes_catalog() {
             return Ok(false);
         }
@@ -77,17 +109,44 @@ impl Engine {
         Ok(room)
     }
 
+    /// Whether versions would have to go, if these `files` of a table were written again without their deleted rows.
+    /// Nobody has asked for that, so it waits: until the versions have lapsed, or the tables leave them no room anyway.
+    pub(super) fn would_cost_versions<'a>(
+        &self,
+        manifests: &Manifests,
+        table: &Manifest,
+        files: impl Iterator<Item = &'a FileId>,
+    ) -> bool {
+        let sparse = files.filter(|it| table.sparse_files.contains(*it));
+        let size: Bytes = sparse.filter_map(|it| Some(manifests.files.get(*it)?.size())).sum();
+        if size.0 == 0 || table.retained.oldest_ended.is_none() {
+            return false;
+        }
+        let mut rooms = self.storage.room_for_versions(manifests);
+        rooms.retain(|_, room| room.0 > 0);
+        for (_, file) in manifests.tables.values().flat_map(|it| manifests.retained_files(it)) {
+            for disk in file.holders() {
+                rooms.entry(*disk).and_modify(|it| it.0 = it.0.saturating_sub(file.size().0));
+            }
+        }
+        rooms.values().any(|room| *room < size)
+    }
+
     /// For a write that has found a disk full. Says whether versions may have been in its way. They are gone
-    /// by then, as far as no query reads them.
+    /// by then, as far as no query reads them. None goes if the write is known to have `needed` more than they leave.
     pub(super) async fn make_room(
         self: &Arc<Self>,
         interrupt: &Interrupt,
         began: Instant,
+        needed: Bytes,
     ) -> Result<bool> {
         let engine = self.clone();
         let all = blocking(move || {
             let catalog = engine.catalog();
             let manifests = catalog.refresh().and_then(|()| catalog.manifests())?;
+            if needed > engine.storage.room_without_versions(&manifests) {
+                return Ok(BTreeMap::new());
+            }
             let on_disks = manifests.disks.keys().map(|disk| (*disk, Default::default())).collect();
             Ok(manifests
                 .versions_beyond(Room { on_disks, ..Room::default() }, &*catalog.directory()?))
@@ -121,6 +180,11 @@ impl Engine {
     }
 
     async fn give_up_for_room(&self, through: BTreeMap<i64, u64>) -> Result<bool> {
+        if through.is_empty() {
+            return Ok(false);
+        }
+        let catalog = self.catalog().clone();
+        let through = blocking(move || catalog.without_held(through)).await?;
         let manifests = self.catalog().manifest_store().last_read();
         let names = through.keys().filter_map(|id| Some(&manifests.tables.get(id)?.name));
         let tables = itertools::join(names, ", ");

@@ -91,6 +91,19 @@ impl Storage {
     /// What the earlier versions of tables may take of each disk that has answered: all that the tables leave,
     /// less a reserve for the writes to come.
     pub fn room_for_versions(&self, manifests: &Manifests) -> BTreeMap<DiskId, Bytes> {
+        self.room_beside_tables(manifests, RESERVE_PERCENT)
+    }
+
+    /// How much more all disks could store if no table had an earlier version.
+    pub fn room_without_versions(&self, manifests: &Manifests) -> Bytes {
+        self.room_beside_tables(manifests, 0).into_values().sum()
+    }
+
+    fn room_beside_tables(
+        &self,
+        manifests: &Manifests,
+        reserve_percent: u64,
+    ) -> BTreeMap<DiskId, Bytes> {
         let dropped = manifests
             .tables
             .iter()
@@ -101,7 +114,7 @@ impl Storage {
             |(disk, member)| {
                 let capacity = member.room?.0 + manifests.files.listed_on(*disk).bytes.0;
                 let taken =
-                    in_use.get(disk).map_or(0, |it| it.bytes.0) + capacity / 100 * RESERVE_PERCENT;
+                    in_use.get(disk).map_or(0, |it| it.bytes.0) + capacity / 100 * reserve_percent;
                 Some((*disk, Bytes(capacity.saturating_sub(taken))))
             },
         );

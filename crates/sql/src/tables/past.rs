@@ -14,7 +14,8 @@ use crate::statistics;
 const DAY: Duration = Duration::from_hours(24);
 const LONGEST_RETENTION_DAYS: u32 = 3650;
 
-/// Reads an interval, such as `7 days`. A month has 30 days.
+/// Reads an interval, such as `7 days`. A month has 30 days. A bare number would be seconds where days may be meant,
+/// so it is refused unless it is 0.
 pub fn read_retention(text: &str) -> Result<Duration> {
     let length = |Interval { months, days, micros }| {
         let days = DAY.checked_mul(
@@ -22,7 +23,8 @@ pub fn read_retention(text: &str) -> Result<Duration> {
         )?;
         days.checked_add(Duration::from_micros(micros.try_into().ok()?))
     };
-    let retention = read_interval(text, None).ok().and_then(length);
+    let lacks_a_unit = text.trim().parse::<f64>().is_ok_and(|it| it != 0.0);
+    let retention = read_interval(text, None).ok().filter(|_| !lacks_a_unit).and_then(length);
     retention.filter(|it| *it <= DAY * LONGEST_RETENTION_DAYS).ok_or_else(|| {
         Error::new(
             SqlState::INVALID_PARAMETER_VALUE,
@@ -80,6 +82,6 @@ mod tests {
         let seconds = |text| read_retention(text).map(|it| it.as_secs()).ok();
         let taken = ["0", "1s", "7 days", "1 day 2 hours", "1 month"].map(seconds);
         assert_eq!(taken, [0, 1, 604_800, 93_600, 2_592_000].map(Some));
-        assert_eq!(["-1 day", "11 years", "infinity", "soon", ""].map(seconds), [None; 5]);
+        assert_eq!(["-1 day", "11 years", "infinity", "soon", "", "7"].map(seconds), [None; 6]);
     }
 }

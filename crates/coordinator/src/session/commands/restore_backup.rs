@@ -1,7 +1,7 @@
 //! `RESTORE CLUSTER FROM` and `RESTORE TABLE … FROM`. Each is a write: the workers copy the backup's files as
 //! its new files, and the transaction's commit makes them part of its tables.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use futures::FutureExt;
@@ -54,13 +54,16 @@ pub async fn run(
     let restoring = async {
         let folder = folder?;
         let backup = Arc::new(folder.open(restore.backup.as_deref()).await?);
+        let needed = OnceLock::new();
         let once = || match restore.table.clone() {
-            Some(names) => table(context, &folder, &backup, names).boxed(),
-            None => cluster(context, &folder, &backup).boxed(),
+            Some(names) => table(context, &folder, &backup, names, &needed).boxed(),
+            None => cluster(context, &folder, &backup, &needed).boxed(),
         };
         let outcome = once().await;
         let is_full = outcome.as_ref().is_err_and(|it| it.state == SqlState::DISK_FULL);
-        let has_room = is_full && context.engine.make_room(context.interrupt, began).await?;
+        let needed = needed.get().copied().unwrap_or_default();
+        let has_room =
+            is_full && context.engine.make_room(context.interrupt, began, needed).await?;
         Ok((if has_room { once().await } else { outcome }?, backup.name.clone()))
     };
     let (outcome, unrecorded) = match writer.plan(restoring.boxed()).await {
@@ -84,15 +87,14 @@ async fn cluster(
     context: &Context<'_>,
     folder: &BackupFolder,
     backup: &Arc<Opened>,
+    needed: &OnceLock<Bytes>,
 ) -> Result<Copied> {
     let catalog = context.tables.catalog().clone();
     let own = catalog.clone();
-    context
-        .off_thread(async move { own.refresh().and_then(|()| own.contents()?.check_empty()) })
-        .await?;
+    context.off_thread(async move { own.refresh().and_then(|()| own.check_empty()) }).await?;
     let stored =
         backup.catalog.tables().filter_map(|it| Some((&**it, backup.catalog.layout(it)?.copies)));
-    let mut copied = copy(context, folder, backup, Vec::from_iter(stored)).await?;
+    let mut copied = copy(context, folder, backup, Vec::from_iter(stored), needed).await?;
     let (backup, files) = (backup.clone(), std::mem::take(&mut copied.files));
     context
         .engine
@@ -107,6 +109,7 @@ async fn table(
     folder: &BackupFolder,
     backup: &Arc<Opened>,
     names: Names,
+    needed: &OnceLock<Bytes>,
 ) -> Result<Copied> {
     let (who, catalog) =
         (context.principal(context.actor()).await?, context.tables.catalog().clone());
@@ -118,7 +121,7 @@ async fn table(
     let first = plan.clone();
     let (old, planned) = context.off_thread(async move { first() }).await?;
     let copies = planned.layout.copies;
-    let mut copied = copy(context, folder, backup, vec![(&old, copies)]).await?;
+    let mut copied = copy(context, folder, backup, vec![(&old, copies)], needed).await?;
     let (backup, files) = (backup.clone(), std::mem::take(&mut copied.files));
     let editing = async move {
         // Its name may have come to mean another table meanwhile.
@@ -191,11 +194,13 @@ fn find_stored<'a>(
 }
 
 /// Each of the backup's `tables` comes with the number of copies that it is to have.
+/// It notes `in_all` how much room that needs.
 async fn copy(
     context: &Context<'_>,
     folder: &BackupFolder,
     backup: &Opened,
     tables: Vec<(&Table, usize)>,
+    in_all: &OnceLock<Bytes>,
 ) -> Result<Copied> {
     let (storage, catalog) = (&context.engine.storage, context.engine.catalog().clone());
     // Only a transaction with an open write can commit the contents of a table, even empty ones.
@@ -217,6 +222,7 @@ async fn copy(
         needed.0 += own.iter().map(|it| it.file.size.0).sum::<u64>() * copies.min(workers) as u64;
         files.extend(own);
     }
+    in_all.get_or_init(|| needed);
     if needed > storage.room() {
         let message =
             format!("the restore needs {needed}, and the disks have room for {}", storage.room());

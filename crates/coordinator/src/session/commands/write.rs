@@ -53,7 +53,7 @@ pub async fn run(
         let began = Instant::now();
         match run_once(context, statement, &parameters, may_gather, record.take()).boxed().await {
             Err(error) if error.state == SqlState::DISK_FULL => {
-                match context.engine.make_room(context.interrupt, began).await {
+                match context.engine.make_room(context.interrupt, began, Default::default()).await {
                     Ok(true) => {}
                     Err(stop) if stop.state == SqlState::QUERY_CANCELED => return Err(stop),
                     Ok(false) | Err(_) => return Err(error),
@@ -109,6 +109,9 @@ async fn run_once(
             let (catalog, change) = (writer.tables.catalog().clone(), change.clone());
             let comparing = async move { replacing::notice(&change, &catalog) };
             notice = writer.engine.threads.run(comparing).await?;
+        }
+        if let Some(Writing { rows: Some(rows), .. }) = &planned {
+            writer.engine.hold_versions_of(&rows.query).await?;
         }
         if let Some(Writing { change, rows, computed, .. }) = &planned
             && (rows.is_some() || computed.is_some())
