@@ -42,14 +42,26 @@ Five of the six cases in `tests/bugs/test_cluster_ids.py` gave old rows or lost 
 
 - **A refusal threw evidence away.** A worker with a later id used to stop a stale catalog by joining. Now it names its disk as it calls, and a listed disk with an unknown id
   counts as ahead, until the same disk joins with a known id or the catalog is accepted. That also stops the reads of a coordinator whose workers were adopted.
-  The price is that a trial's copy stops the cluster while its original is away. Only the coordinator's memory holds this, and the simulation does not model it.
+  The price is that a trial's copy stops the cluster while its original is away. The catalog keeps a note of it, which is no commit, since the worker exits and the coordinator may restart.
+  In the simulation, 91 of 10,000 seeds give an old answer without this rule.
 - **A restored file can be copied before it starts.** So a restored catalog takes another id at its first proof, like any copy.
 - **An administrator may adopt a trial's id.** A forced history is now refused where a quorum of the catalog's replicas is at hand, and none of them took part in it.
   That is no help if those are away, or if the trial kept the disks' ids and forced nothing.
 
-The sixth is open: a rehearsal that adopts keeps the real workers that are pointed at it. And a standby that is promoted on copies of all folders is proven without `ACCEPT`, so it keeps the id.
+The sixth was a rehearsal that kept the real workers which were pointed at it. Its coordinator went on adopting for as long as it ran. Now that ends with the proof, after which a folder takes
+the new id only when it is told of a commit, and one that is ahead is told of none. A standby that is promoted on copies of all folders is proven without `ACCEPT`, so it keeps the id.
+
+## What a third tester found
+
+A clone [replaced its original's backups](bugs/id7-a-clone-replaces-the-backups.md).
+
+A clone's workers that joined before their originals were taken by `RECOVER`, since the originals then give up their disks' ids. Two workers with one disk prove that there is a clone. So such a disk now
+shows no later commit to a recovery, until the coordinator restarts. The rule that it replaces guessed by the workers' names.
 
 ## What is left
+
+A rehearsal with `--adopt` takes a real worker that joins before its proof, and later one that has no commit which it lacks. The first is what `--adopt` asks for. The second has the same bytes as a worker
+that was away during a real recovery, or was rolled back by a snapshot, and those must catch up unaided. The cluster loses that one replica, and repairs it.
 
 Snapshots of all machines keep every id, and a start from them looks like a start after a loss of power. A new id at each such start would outdate every backup
 at each outage. So if the clone's workers replace most replicas, a recovery takes the clone's changes: the same steps are a rollback of the catalog and a minority, which it must mend.

@@ -113,7 +113,10 @@ def test_a_catalog_that_goes_on_from_a_copy_or_without_a_proof_takes_a_new_id(tm
         cluster.restart(cluster.workers[0])
         wait_until(lambda: cluster.active_workers() == 3, "it to be back")
         later = back_up(cluster, "tuesday")
-        assert back_up(cluster) == backup, "its earlier backup is its own to replace"
+        before = backup.read_bytes()
+        with pytest.raises(subprocess.CalledProcessError):
+            back_up(cluster)
+        assert backup.read_bytes() == before, "the original of a copy would need it"
 
         kill_all(cluster)
         cluster.set_catalog_aside("lost")

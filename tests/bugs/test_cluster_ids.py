@@ -3,16 +3,16 @@
 import dataclasses
 import re
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import disks, ports
+from harness import disks, paths, ports
 from harness.cluster import Cluster, Node, wait_until
-from tests.bugs import known_issue
-from tests.bugs.test_catalog import kill_all, snapshot
+from tests.bugs.test_catalog import kill_all, snapshot, state_of
 from tests.bugs.test_failover import ask, await_service
 from tests.bugs.test_histories import AHEAD, add_worker, await_state, start_with, with_flags
 from tests.bugs.test_recovery import ACCEPT, NUMBERS, await_workers, back_up, started
@@ -79,6 +79,13 @@ def test_id1_a_worker_with_a_later_id_stops_a_catalog_that_was_rolled_back(tmp_p
         time.sleep(2)
         found = numbers(cluster, second)
         assert found in [*REFUSALS, [1, 2, 3]], f"it is stale: {found}"
+
+        # Only the catalog can tell the next coordinator of the refused worker.
+        cluster.workers[0].kill()
+        cluster.restart(second)
+        wait_until(lambda: (cluster.active_workers(second) or 0) >= 2, "the workers")
+        found = numbers(cluster, second)
+        assert found in [*REFUSALS, [1, 2, 3]], f"it has forgotten: {found}"
 
 
 def test_id2_a_new_disk_proves_nothing_beside_the_replica_whose_name_it_has(cluster, tmp_path):
@@ -172,7 +179,6 @@ def test_id5_a_cluster_that_has_been_fenced_reads_no_old_rows(cluster, tmp_path)
     assert found in [*REFUSALS, [1, 2]], f"it is stale: {found}"
 
 
-@known_issue("a rehearsal adopts whatever joins it", fails_with="the rehearsal has kept them")
 def test_id6_workers_that_were_pointed_at_a_rehearsal_can_come_back(cluster, tmp_path):
     """They have a commit that it lacks, so it has given them none of its own."""
     backup = fill_and_stop(cluster)
@@ -196,3 +202,25 @@ def test_id6_workers_that_were_pointed_at_a_rehearsal_can_come_back(cluster, tmp
     )
     assert all(it.alive for it in cluster.workers), "the rehearsal has kept them"
     assert numbers(cluster) == [1, 2, 3]
+
+
+def test_id7_a_rehearsal_that_runs_the_clusters_schedule_harms_none_of_its_backups(
+    cluster, tmp_path
+):
+    """It may be the cluster itself, so an administrator can hand the folder over."""
+    vault = tmp_path / "trial" / "vault"
+    run(cluster, f"BACKUP CLUSTER TO '{vault}'")
+    backup = fill_and_stop(cluster)
+    before = backup.read_bytes()
+    trial = on_copies(cluster, tmp_path)
+    restore(trial.catalog, backup, "--adopt")
+    with trial:
+        run(trial, "DROP TABLE t")
+        assert state_of(trial, f"BACKUP CLUSTER TO '{vault}'") == "58P02"
+        assert state_of(trial, f"EXPIRE BACKUPS IN '{vault}' KEEP 1") == "58P02"
+        command = [paths.PROGRAM, "backup", "--catalog", trial.catalog, "--to", backup]
+        assert "a new cluster id" in subprocess.run(command, capture_output=True, text=True).stderr
+        assert backup.read_bytes() == before
+        run(trial, f"BACKUP CLUSTER TO '{vault}' ADOPT")
+        run(trial, f"EXPIRE BACKUPS IN '{vault}' KEEP 1")
+        assert len(run(trial, f"SHOW BACKUPS IN '{vault}'")) == 1

@@ -5,6 +5,7 @@ import os
 import signal
 import sqlite3
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -36,6 +37,30 @@ def test_temporary_tables_end_with_a_session_that_has_come_back(tmp_path, end):
                 with cluster.connect(cluster.coordinator) as administrator:
                     administrator.execute("SELECT pg_terminate_backend(%s)", pids)
             wait_until(lambda: column(catalog, "SELECT count(*) FROM tables") == [0], "its drop")
+
+
+def test_a_session_does_not_move_to_another_cluster(tmp_path):
+    with Cluster(tmp_path / "own", workers=1) as own, Cluster(tmp_path / "b", workers=1) as other:
+        for cluster in own, other:
+            with cluster.connect() as connection:
+                connection.execute("CREATE TABLE t (n INT) WITH (copies = 1)")
+        other.coordinator.kill()
+        servers = ",".join(it.coordinator.doors["sql"] for it in (own, other))
+        with (
+            gateway_to(servers, tmp_path) as address,
+            contextlib.closing(connect(address)) as client,
+            ThreadPoolExecutor() as pool,
+        ):
+            client.execute("INSERT INTO t VALUES (1)")
+            other.restart(other.coordinator)
+            wait_until(lambda: other.active_workers() == 1, "the other cluster")
+            own.coordinator.kill()
+            inserting = pool.submit(client.execute, "INSERT INTO t VALUES (2)")
+            wait([inserting], timeout=1.5)
+            own.restart(own.coordinator)
+            inserting.result()
+        with own.connect() as connection:
+            assert column(connection, "SELECT n FROM t ORDER BY n") == [1, 2]
 
 
 def test_a_drain_under_a_busy_reader_keeps_rows_that_cannot_be_made_again(pair):

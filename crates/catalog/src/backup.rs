@@ -25,7 +25,7 @@ pub use self::restoring::{RestoredFiles, RestoredTable};
 use crate::database::{address, log, log_chain, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::{origin_of, uproot, was_found_stale};
-use crate::identity::{Adoption, note_restore};
+use crate::identity::{self, Adoption, note_restore};
 use crate::late_commits::{is_confirmed, request};
 use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup, read_epochs};
 use crate::ownership::LEASE;
@@ -182,14 +182,25 @@ fn check_replaceable(to: &Path) -> Result<()> {
 }
 
 /// A coordinator that has lost its catalog starts with a new one, whose backup must not take the place
-/// of the only one that can bring the cluster back.
+/// of the only one that can bring the cluster back. Nor must that of a rehearsal or a clone, which differ from
+/// the cluster only in their latest id.
 fn check_same_cluster(catalog: &Database, to: &Path) -> Result<()> {
     if !to.metadata().is_ok_and(|it| it.len() > 0) {
         return Ok(());
     }
-    let own = catalog.read(|db| db.value::<String>("SELECT id FROM cluster", &[]))?;
-    if sqlite::cluster_of(to).is_ok_and(|other| other.is_none() || other == own) {
-        return Ok(());
+    let own = catalog.read(identity::load)?;
+    match sqlite::cluster_of(to).map(|first| sqlite::latest_cluster_id_of(to).or(first)) {
+        Ok(other) if other.as_ref().is_none_or(|it| *it == own.current) => return Ok(()),
+        Ok(Some(other)) if own.former.contains(&other) => {
+            let message = format!(
+                "{} is from before this catalog took a new cluster id, and is not replaced",
+                to.display()
+            );
+            return Err(Error::new(SqlState::DUPLICATE_FILE, message)
+                .with_detail("If this is a trial or a clone, the original cluster needs that file.")
+                .with_hint("Give --to another name, or move that file away."));
+        }
+        _ => {}
     }
     let message = format!("{} is no backup of this catalog, and is not replaced", to.display());
     Err(Error::new(SqlState::DUPLICATE_FILE, message)

@@ -4,8 +4,10 @@
 //! catalog [succeeds](succeed) that id with a new one before it goes on from a copy or without a proof, and the
 //! folders follow. So whatever goes on apart from the cluster has an id of its own.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
-use pivotwell_protocol::{ClusterIds, Result};
+use pivotwell_protocol::{ClusterIds, DiskId, Result};
 
 use crate::database::repeated;
 use crate::home::set_counter;
@@ -16,6 +18,10 @@ pub(crate) const TABLE: &str = "cluster_ids";
 const MOST_IDS: usize = 32;
 /// A [`Restored`] until the next proof, or else 0.
 const RESTORED: &str = "restored";
+/// Begins the name of a counter for each disk that has been refused for its id.
+const REFUSED: &str = "refused";
+/// It rises with each change to those.
+const REFUSALS: &str = "refusals";
 
 /// How a restored catalog takes over the folders of the cluster that its backup is from.
 #[derive(Default)]
@@ -42,6 +48,41 @@ impl Catalog {
             first_id(db)?.map_or_else(|| found(db), Ok)
         };
         repeated(|| self.database().write(Durability::Now, find_or_make))
+    }
+
+    /// As the database has them now.
+    pub fn cluster_ids(&self) -> Result<ClusterIds> {
+        self.database().read(load)
+    }
+
+    /// It changes with [`Self::refused_disks`], as of the last [`Self::refresh`].
+    pub fn refusals_version(&self) -> u64 {
+        self.database().observed(REFUSALS)
+    }
+
+    /// The disks that have been [noted](Self::note_refused_disk) under the current id, each with its own.
+    pub fn refused_disks(&self) -> Result<BTreeMap<DiskId, String>> {
+        self.database().read(|db| {
+            let start = format!("{REFUSED} {} ", load(db)?.current);
+            let sql = "SELECT name FROM counters WHERE name LIKE $1";
+            let rows = db.map(sql, &values![format!("{start}%")], |row| row.get::<String>(0))?;
+            let disk = |name: &String| {
+                let (disk, id) = name.strip_prefix(&start)?.split_once(' ')?;
+                Some((DiskId(u64::from_str_radix(disk, 16).ok()?), id.to_owned()))
+            };
+            Ok(rows.iter().filter_map(disk).collect())
+        })
+    }
+
+    /// Notes that a `disk` has the cluster `id`, which the catalog does not know while its own is `under`. With no
+    /// `id`, it takes the note back. It is no commit, since the catalog may be stale.
+    pub fn note_refused_disk(&self, under: &str, disk: DiskId, id: Option<&str>) -> Result<()> {
+        let start = format!("{REFUSED} {under} {disk} ");
+        self.database().write_rows(Durability::Now, |db| {
+            db.execute("DELETE FROM counters WHERE name LIKE $1", &values![format!("{start}%")])?;
+            db.advance(REFUSALS, 1)?;
+            id.map_or(Ok(()), |id| set_counter(db, &format!("{start}{id}"), 1))
+        })
     }
 
     /// `None` once it has been proven or accepted.

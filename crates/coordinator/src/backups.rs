@@ -27,7 +27,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::{BackedUpCatalog, ExportedFile};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::storage::{self, PartSizes};
-use pivotwell_protocol::{Bytes, Error, FileId, Result, SqlState};
+use pivotwell_protocol::{Bytes, ClusterIds, Error, FileId, Result, SqlState};
 use pivotwell_sql::tables::{Outlet, Tables};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -53,7 +53,11 @@ pub struct BackupFolder {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Summary {
     format: u32,
+    /// The cluster's first id.
     pub cluster: String,
+    /// The id that it had then. If there is none, it was the first.
+    #[serde(default)]
+    owner: Option<String>,
     pub tables: usize,
     pub files: usize,
     pub bytes: Bytes,
@@ -242,19 +246,34 @@ impl BackupFolder {
         draft.publish().await.map(|_| checksum).map_err(to_error)
     }
 
-    /// Fails if the folder's backups are of a cluster that is none of `own`. Its latest backup would
-    /// otherwise be now the one cluster's, and now the other's.
-    pub async fn check_owner(&self, listing: &Listing, own: &[String]) -> Result<()> {
+    /// Fails unless the latest backup was made under the cluster's current id, or under a former one if it `adopts`
+    /// the folder. A rehearsal or a clone has the cluster's former ids too, and often its schedule of backups.
+    pub async fn check_owner(
+        &self,
+        listing: &Listing,
+        own: &ClusterIds,
+        adopts: bool,
+    ) -> Result<()> {
         for name in listing.backups().rev() {
-            match self.summary(listing, name).await {
-                Err(error) if error.state == SqlState::DATA_CORRUPTED => {}
-                Ok(summary) if !own.contains(&summary.cluster) => {
-                    let message = format!("{} has the backups of another cluster", self.location());
-                    return Err(Error::new(SqlState::DUPLICATE_FILE, message)
-                        .with_hint("Each cluster needs a folder of its own, a restored one too."));
-                }
-                found => return found.map(drop),
-            }
+            let owner = match self.summary(listing, name).await {
+                Err(error) if error.state == SqlState::DATA_CORRUPTED => continue,
+                found => found.map(|it| it.owner.unwrap_or(it.cluster))?,
+            };
+            let (what, hint) = match own.former.contains(&owner) {
+                _ if owner == own.current => break,
+                true if adopts => break,
+                true => (
+                    "backups from before this cluster took a new id",
+                    "A trial or a clone needs a folder of its own. If this is the cluster itself, \
+                     take the folder over once, with BACKUP CLUSTER TO '…' ADOPT.",
+                ),
+                false => (
+                    "the backups of another cluster",
+                    "Each cluster needs a folder of its own, a restored one too.",
+                ),
+            };
+            let message = format!("{} has {what}", self.location());
+            return Err(Error::new(SqlState::DUPLICATE_FILE, message).with_hint(hint));
         }
         Ok(())
     }
@@ -316,7 +335,7 @@ impl BackupFolder {
         &self,
         Begun { name, index, .. }: &Begun,
         catalog: &Path,
-        cluster: String,
+        (cluster, owner): (String, ClusterIds),
         tables: usize,
     ) -> Result<Summary> {
         let sizes = self.file_sizes().await?;
@@ -327,7 +346,8 @@ impl BackupFolder {
         let file = BufReader::new(std::fs::File::open(catalog).map_err(no_scratch_space)?);
         let catalog_checksum = self.write(self.part(name, CATALOG), file).await?;
         let (files, bytes) = (index.0.len(), index.0.values().map(|it| it.1).sum());
-        Ok(Summary { format: FORMAT, cluster, tables, files, bytes, catalog_checksum })
+        let owner = Some(owner.current);
+        Ok(Summary { format: FORMAT, cluster, owner, tables, files, bytes, catalog_checksum })
     }
 
     pub async fn complete(&self, name: &BackupName, summary: &Summary) -> Result<()> {

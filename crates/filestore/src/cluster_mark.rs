@@ -59,6 +59,19 @@ impl ClusterMark {
         Ok(())
     }
 
+    /// Fails if both files name another cluster.
+    pub(crate) fn check(&self) -> io::Result<()> {
+        let state = self.state.lock();
+        let Some(own) = state.id.as_deref().filter(|_| state.is_recorded) else { return Ok(()) };
+        let is_other = |name| {
+            read_id(&self.dir.join(name)).is_some_and(|it| !ClusterIds::from(own).is_current(&it))
+        };
+        match FILES.iter().all(is_other) {
+            true => Err(io::Error::other("it is the folder of another cluster now")),
+            false => Ok(()),
+        }
+    }
+
     fn record(&self, id: &str, must_last: bool) -> io::Result<()> {
         let sync = |file: File| if must_last { file.sync_all() } else { Ok(()) };
         let draft = self.dir.join(DRAFT);

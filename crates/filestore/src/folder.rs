@@ -265,6 +265,8 @@ impl Folder {
 
     fn settle(&self, id: FileId, seen: Fingerprint) -> io::Result<()> {
         File::open(&self.path)?.sync_all()?;
+        // Another folder may have been moved to its path, and has the file then.
+        self.check_id().and_then(|()| self.cluster.check())?;
         let mut copies = self.copies.lock();
         if copies.get(id).is_none_or(|copy| copy.seen != seen) {
             return Err(io::Error::other("it changed while it was looked at"));
@@ -495,6 +497,27 @@ mod tests {
 
     fn open(dir: &Path) -> Folder {
         Folder::open(dir, "a", Disk::new(Bytes::mib(1))).unwrap()
+    }
+
+    #[test]
+    fn a_file_that_lands_in_another_folder_is_no_good_copy() {
+        for shares_the_disks_id in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let [own, other] = ["a", "b"].map(|it| root.path().join(it));
+            let [folder, _] = [(&own, "a"), (&other, "b")].map(|(dir, id)| {
+                let folder = open(dir);
+                folder.cluster.follow(&id.repeat(36).as_str().into()).unwrap();
+                folder
+            });
+            if shares_the_disks_id {
+                fs::copy(own.join("tables/disk"), other.join("tables/disk")).unwrap();
+            }
+            folder.take_in(folder.incoming().unwrap(), FileId::default()).unwrap();
+            fs::rename(&own, root.path().join("aside"))
+                .and_then(|()| fs::rename(&other, &own))
+                .unwrap();
+            assert!(folder.take_in(folder.incoming().unwrap(), FileId::default()).is_err());
+        }
     }
 
     #[test]

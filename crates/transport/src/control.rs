@@ -71,6 +71,7 @@ pub struct SharedHost {
     host: Arc<Mutex<Host>>,
     last_stranger: Arc<Mutex<Option<String>>>,
     strangers: Arc<Mutex<BTreeMap<DiskId, String>>>,
+    claims: Claims,
 }
 
 impl From<Host> for SharedHost {
@@ -79,18 +80,27 @@ impl From<Host> for SharedHost {
             host: Arc::new(host.into()),
             last_stranger: Arc::default(),
             strangers: Arc::default(),
+            claims: Claims::default(),
         }
     }
 }
 
 impl SharedHost {
+    /// A restored catalog takes another id once it is proven or accepted, and that ends its adoption.
     pub fn set_cluster(&self, cluster: &ClusterIds) {
-        self.host.lock().cluster.clone_from(cluster);
+        let mut host = self.host.lock();
+        host.adopts &= host.cluster.current == cluster.current;
+        host.cluster.clone_from(cluster);
     }
 
     /// The cluster of the last worker that was refused for belonging to another.
     pub fn last_stranger(&self) -> Option<String> {
         self.last_stranger.lock().clone()
+    }
+
+    /// Whether two workers have had this disk at once, since this process began.
+    pub fn is_cloned(&self, disk: DiskId) -> bool {
+        self.claims.is_cloned(disk)
     }
 
     pub fn has_strangers(&self) -> bool {
@@ -160,11 +170,10 @@ pub fn accept(
     host: impl Into<SharedHost>,
 ) -> BoxStream<'static, WorkerLink> {
     let (links, accepted) = mpsc::unbounded_channel();
-    let (claims, manifests) = (Claims::default(), OfferedManifests::default());
+    let manifests = OfferedManifests::default();
     let routes = crate::flight::forwarding(manifests.clone()).add_service(Control {
         links,
         host: host.into(),
-        claims,
         manifests,
     });
     let serving =
@@ -224,7 +233,6 @@ fn broken(status: Status) -> Error {
 struct Control {
     links: mpsc::UnboundedSender<WorkerLink>,
     host: SharedHost,
-    claims: Claims,
     manifests: OfferedManifests,
 }
 
@@ -257,7 +265,7 @@ impl Control {
         let Some(Up::Report(Report::Hello(hello))) = incoming.message().await? else {
             return Err(Status::failed_precondition("the stream must begin with a hello"));
         };
-        let claim = self.claims.claim(&hello)?;
+        let claim = self.host.claims.claim(&hello)?;
 
         let (orders, outgoing) = mpsc::unbounded_channel();
         let (listening, abandoned) = oneshot::channel::<()>();

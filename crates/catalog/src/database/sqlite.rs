@@ -136,6 +136,13 @@ pub fn cluster_of(path: &Path) -> Result<Option<String>> {
         .map_err(|error| failed(path, &error))
 }
 
+/// The cluster id that it had last. An earlier version's file has only its [first](cluster_of).
+pub fn latest_cluster_id_of(path: &Path) -> Option<String> {
+    let file =
+        rusqlite::Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY).ok()?;
+    file.query_row("SELECT id FROM cluster_ids ORDER BY age LIMIT 1", [], |row| row.get(0)).ok()
+}
+
 /// `None` also if the file is no catalog.
 pub fn last_commit_of(path: &Path) -> Option<CommitId> {
     let file =

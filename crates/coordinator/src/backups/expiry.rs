@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 use futures::{StreamExt, TryStreamExt, stream};
-use pivotwell_protocol::{Error, Result};
+use pivotwell_protocol::{ClusterIds, Error, Result};
 use pivotwell_sql::tables::Outlet;
 use serde::{Deserialize, Serialize};
 
@@ -36,12 +36,13 @@ impl Keep {
 
 impl BackupFolder {
     /// Returns how many complete backups have expired. If it is cut off, the next one deletes the rest.
-    pub async fn expire(&self, keep: Keep) -> Result<usize> {
+    pub async fn expire(&self, keep: Keep, cluster: &ClusterIds) -> Result<usize> {
         let listing = self.list().await?;
         let all = Vec::from_iter(listing.backups());
         if all.is_empty() {
             return Err(self.no_backup(None));
         }
+        self.check_owner(&listing, cluster, false).await?;
         let (expired, kept) = all.split_at(keep.first_of(&all));
         let refusal = |error: Error| error.with_detail("Nothing has expired.");
         self.check_all_whole(&listing, kept).await.map_err(refusal)?;

@@ -39,6 +39,9 @@ pub(super) struct Movable {
 #[derive(Serialize, Deserialize)]
 pub struct SavedSession {
     id: i64,
+    /// The first id of its cluster.
+    #[serde(default)]
+    cluster: Option<String>,
     commits_announced: u64,
     saved_at: DateTime<Utc>,
     commit_is_in_doubt: bool,
@@ -117,6 +120,7 @@ impl Session {
             self.movable.as_ref().map_or((0, 0), |it| (it.term.session, it.commits_announced));
         SavedSession {
             id,
+            cluster: Some(self.engine.storage.first_cluster_id().into()),
             commits_announced,
             saved_at: Utc::now(),
             commit_is_in_doubt: self.commit_is_in_doubt,
@@ -127,6 +131,18 @@ impl Session {
             cursors_declared: self.cursors_declared,
             cursors,
         }
+    }
+
+    /// The trial of a backup has the cluster's users and keys, and may be among a gateway's coordinators.
+    pub fn check_same_cluster(&self, saved: &SavedSession) -> Result<()> {
+        let is_same =
+            saved.cluster.as_ref().is_none_or(|it| it == self.engine.storage.first_cluster_id());
+        is_same.then_some(()).ok_or_else(|| {
+            Error::new(
+                SqlState::NOT_IN_PREREQUISITE_STATE,
+                "the session belongs to another cluster",
+            )
+        })
     }
 
     /// Makes a new session the `saved` one.

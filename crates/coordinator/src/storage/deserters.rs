@@ -2,6 +2,7 @@
 //!
 //! Each has gone on with another catalog, which may be the later one. So it counts as ahead, until the
 //! same disk joins with a known id, which shows that the refused one is a copy, or the catalog is accepted.
+//! A refused worker exits, so the catalog keeps a note of it for the other coordinators, and for later ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,8 @@ pub(super) struct Deserters {
     pub disks: BTreeMap<DiskId, String>,
     /// The catalog's id at the last review. An acceptance at any coordinator changes it.
     under: String,
+    /// The catalog's version of its notes at the last review.
+    notes_seen: Option<u64>,
     dismissed: BTreeSet<(DiskId, String)>,
 }
 
@@ -26,21 +29,25 @@ impl Deserters {
 
 impl Storage {
     pub(super) async fn review_deserters(&self) -> Result<()> {
-        if !self.0.driver.host.has_strangers() && self.0.deserters.lock().disks.is_empty() {
+        let notes = Some(self.0.catalog.refusals_version());
+        let is_idle = |it: &Deserters| it.disks.is_empty() && it.notes_seen == notes;
+        if !self.0.driver.host.has_strangers() && is_idle(&self.0.deserters.lock()) {
             return Ok(());
         }
-        self.blocking(|storage| {
+        self.blocking(move |storage| {
             let catalog = &storage.0.catalog;
             catalog.refresh()?;
             let (set, manifests) = (catalog.replica_set()?, catalog.manifests()?);
+            let (under, noted) = (&set.cluster.current, catalog.refused_disks()?);
             let members = storage.0.disk_registry.borrow().members.clone();
             let mut deserters = storage.0.deserters.lock();
-            if deserters.under != set.cluster.current {
+            deserters.notes_seen = notes;
+            if deserters.under != *under {
                 deserters.dismiss();
-                deserters.under.clone_from(&set.cluster.current);
+                deserters.under.clone_from(under);
             }
             let Deserters { disks, dismissed, .. } = &mut *deserters;
-            disks.extend(storage.0.driver.host.take_strangers());
+            disks.extend(noted.clone().into_iter().chain(storage.0.driver.host.take_strangers()));
             disks.retain(|disk, id| {
                 let is_listed = manifests.disks.get(disk).is_some_and(|it| !it.is_given_up);
                 (is_listed || set.disks().any(|it| it == *disk))
@@ -48,7 +55,13 @@ impl Storage {
                     && !members.get(disk).is_some_and(|it| it.live)
                     && !dismissed.contains(&(*disk, id.clone()))
             });
-            Ok(())
+            let disks = disks.clone();
+            drop(deserters);
+            let mut changed =
+                disks.keys().chain(noted.keys()).filter(|it| disks.get(it) != noted.get(it));
+            changed.try_for_each(|it| {
+                catalog.note_refused_disk(under, *it, disks.get(it).map(|id| &**id))
+            })
         })
         .await
     }

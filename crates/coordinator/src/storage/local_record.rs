@@ -120,6 +120,12 @@ impl LocalRecordFile {
     }
 }
 
+impl super::Storage {
+    pub fn first_cluster_id(&self) -> &str {
+        &self.0.local_record.cluster
+    }
+}
+
 impl Line {
     fn read(path: &Path, cluster: &str, boot: &str) -> Option<Self> {
         let (text, file) = (std::fs::read_to_string(path).ok()?, path.metadata().ok()?);

@@ -138,7 +138,11 @@ impl Storage {
             let is_its = |head| all[at].is_followed(&own, Some(head));
             heads.iter().filter(|it| is_its(it.0)).map(|it| &it.1.name).sorted().join(", ")
         };
-        let held = |disk| self.0.disk_registry.borrow().last_commit_of(disk);
+        // Of a disk that two workers have had, the one that has joined may be the clone. It shows no later commit.
+        let held = |disk| match self.0.driver.host.is_cloned(disk) {
+            true => own.epochs.last_commit(),
+            false => self.0.disk_registry.borrow().last_commit_of(disk),
+        };
         let chosen = own.choose(&all, has_moved, held);
         let at = chosen.map_err(|refusal| explain(&refusal, (0..all.len()).map(holders)))?;
         let (workers, replica) = (holders(at), found.swap_remove(at));

@@ -5,7 +5,7 @@ use chrono::SecondsFormat;
 use futures::FutureExt;
 use itertools::Itertools;
 use pivotwell_catalog::{ExportedFile, Table};
-use pivotwell_protocol::{Bytes, Error, Result, SqlState, Totals};
+use pivotwell_protocol::{Bytes, ClusterIds, Error, Result, SqlState, Totals};
 
 use crate::backups::{BackupFolder, Opened, no_scratch_space};
 use crate::blocking::blocking;
@@ -27,10 +27,13 @@ pub async fn run(
     let running = async {
         let folder = BackupFolder::at(context.tables, &location)?;
         match action {
-            BackupAction::Make { is_full } => make(context, &folder, is_full, proof).await,
+            BackupAction::Make { is_full, adopts } => {
+                make(context, &folder, is_full, adopts, proof).await
+            }
             BackupAction::Verify(name) => verify(context, &folder, name.as_deref()).await,
             BackupAction::Expire(keep) => {
-                Ok(Done::tagged(format!("EXPIRE BACKUPS {}", folder.expire(keep).await?)))
+                let expired = folder.expire(keep, &ids_of_cluster(context).await?.1).await?;
+                Ok(Done::tagged(format!("EXPIRE BACKUPS {expired}")))
             }
         }
     };
@@ -42,19 +45,25 @@ pub async fn run(
     outcome
 }
 
+/// The first, and those that its catalog remembers.
+async fn ids_of_cluster(context: &Context<'_>) -> Result<(String, ClusterIds)> {
+    let catalog = context.engine.catalog().clone();
+    blocking(move || Ok((catalog.cluster_id()?, catalog.cluster_ids()?))).await
+}
+
 async fn make(
     context: &Context<'_>,
     folder: &BackupFolder,
     is_full: bool,
+    adopts: bool,
     proof: Option<Proof>,
 ) -> Result<Done> {
     let (storage, catalog) = (&context.engine.storage, context.engine.catalog());
-    let own = catalog.clone();
-    let cluster = blocking(move || own.cluster_id()).await?;
+    let cluster = ids_of_cluster(context).await?;
     let _kept = storage.keep_all_files().await?;
     let (begun, scratch, tables) = loop {
         let listing = folder.list().await?;
-        folder.check_owner(&listing, std::slice::from_ref(&cluster)).await?;
+        folder.check_owner(&listing, &cluster.1, adopts).await?;
         // It is named before its moment, so a later name never lacks what was confirmed before an earlier one.
         let (name, catalog) = (listing.next_name(), catalog.clone());
         let exporting = blocking(move || {

@@ -11,15 +11,15 @@ use super::Command;
 use crate::backups::Keep;
 use crate::session::script::{syntax, text_of};
 
-const HINT: &str = "Write BACKUP CLUSTER TO 'folder' [FULL], SHOW BACKUPS IN 'folder', VERIFY BACKUP \
-    ['name'] IN 'folder', or EXPIRE BACKUPS IN 'folder' KEEP 7 or OLDER THAN '30 days'.";
+const HINT: &str = "Write BACKUP CLUSTER TO 'folder' [FULL] [ADOPT], SHOW BACKUPS IN 'folder', \
+    VERIFY BACKUP ['name'] IN 'folder', or EXPIRE BACKUPS IN 'folder' KEEP 7 or OLDER THAN '30 days'.";
 const RESTORE_HINT: &str = "Write RESTORE CLUSTER FROM 'folder' [BACKUP 'name'], or RESTORE TABLE name \
     FROM 'folder' [BACKUP 'name'] [AS new_name].";
 
 /// What is done to a folder of backups.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BackupAction {
-    Make { is_full: bool },
+    Make { is_full: bool, adopts: bool },
     Verify(Option<String>),
     Expire(Keep),
 }
@@ -63,7 +63,10 @@ fn action(parser: &mut Parser, verb: &str) -> Result<Command> {
     let (location, action) = match verb {
         "BACKUP" => {
             let location = text_after(parser, "BACKUP CLUSTER TO")?;
-            (location, BackupAction::Make { is_full: take(parser, "FULL") })
+            (
+                location,
+                BackupAction::Make { is_full: take(parser, "FULL"), adopts: take(parser, "ADOPT") },
+            )
         }
         "VERIFY" => {
             expect(parser, "VERIFY BACKUP")?;

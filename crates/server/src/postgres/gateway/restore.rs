@@ -78,16 +78,20 @@ impl Connection {
         let Resume { generation, firm, tentative, is_cancelled, given_up } = resume;
         (link.given_up, link.uplink.state().is_cancelled) = (given_up, is_cancelled);
         if let Some(tentative) = tentative {
-            let saved = self.session.verified(&tentative.state)?;
+            let saved = self.own_state(&tentative)?;
             if let Verdict::Holds(commit) = self.judge(&saved, generation, readers).await? {
                 self.restore_parts(&tentative, link).await?;
                 return self.restore(saved, commit, generation, link, readers).await.map(|()| true);
             }
         }
+        let saved = self.own_state(&firm)?;
         self.restore_parts(&firm, link).await?;
-        self.restore(self.session.verified(&firm.state)?, None, generation, link, readers)
-            .await
-            .map(|()| false)
+        self.restore(saved, None, generation, link, readers).await.map(|()| false)
+    }
+
+    fn own_state(&self, saved: &Saved) -> Result<SavedConnection> {
+        let saved: SavedConnection = self.session.verified(&saved.state)?;
+        self.session.check_same_cluster(&saved.session).map(|()| saved)
     }
 
     async fn judge(
