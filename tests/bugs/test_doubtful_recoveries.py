@@ -1,9 +1,12 @@
 """A worker that was given up is back beside an old catalog, and nothing may be lost by that."""
 
+import psycopg
 import pytest
 
 from harness.cluster import wait_until
+from tests.bugs import on_each_catalog
 from tests.bugs.test_catalog import snapshot, state_of
+from tests.bugs.test_failover import ask
 from tests.bugs.test_histories import AHEAD, add_worker, await_state, start_with
 from tests.bugs.test_recovery import (
     ACCEPT,
@@ -16,7 +19,7 @@ from tests.bugs.test_recovery import (
     started,
 )
 from tests.bugs.test_storage import error_of, run
-from tests.bugs.test_trials import copy_folder
+from tests.bugs.test_trials import copy_folder, replace_by_clones
 from tests.test_catalog_quorum import await_replicas, roll_back_in_place
 
 
@@ -45,6 +48,25 @@ def test_ops62_a_copied_survivor_recovers_a_backup_beside_the_given_up_worker(
         assert state_of(cluster, RECOVER) == (None if keeps_its_id else "55000")
         assert run(cluster, ACCEPT) == []
         assert run(cluster, NUMBERS) == [(2,)]
+
+
+@on_each_catalog
+def test_ops63_a_refused_recovery_is_remembered_by_every_coordinator(tmp_path, catalog):
+    with started(tmp_path, workers=3, coordinators=2, catalog=catalog) as cluster:
+        replace_by_clones(cluster, 1, tmp_path)
+        first, second = cluster.coordinators
+        cluster.restart(second, empty_disk=True)
+        wait_until(lambda: ask(cluster, second, NUMBERS) == "55000", "it to hear of the clone")
+        with (
+            cluster.connect(first) as connection,
+            pytest.raises(psycopg.Error, match="not gone on"),
+        ):
+            connection.execute(RECOVER)
+        with cluster.connect(second) as connection:
+            with pytest.raises(psycopg.Error, match="Nothing has been given up"):
+                connection.execute(ACCEPT)
+            connection.execute(ACCEPT)
+            assert connection.execute(NUMBERS).fetchall() == [(1,), (2,)]
 
 
 def test_ops63_ops69_ops70_ops73_an_acceptance_does_not_at_once_give_up_a_refused_history(tmp_path):

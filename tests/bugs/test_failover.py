@@ -191,8 +191,10 @@ def test_s39_a_coordinator_that_sleeps_through_a_loss_keeps_nothing_of_it(tmp_pa
         assert look(asleep) == look(awake)
 
 
-def test_s39_a_failover_that_loses_only_repairs_costs_no_later_row(tmp_path):
-    """Nothing is refused, since no statement is lost. The files are too large to be merged."""
+@pytest.mark.parametrize("lost", ["files", "disk"])
+def test_s39_a_failover_that_loses_only_repairs_costs_no_later_row(tmp_path, lost):
+    """No statement is lost, so nothing is refused. But a new disk becomes a replica, which takes a
+    commit that has to be recovered. The files are too large to be merged."""
     insert = "INSERT INTO t SELECT {} FROM generate_series(1, 66000)"
     later = "SELECT count(DISTINCT n) FROM t WHERE n > 0"
     with started(tmp_path) as (cluster, postgres):
@@ -200,17 +202,18 @@ def test_s39_a_failover_that_loses_only_repairs_costs_no_later_row(tmp_path):
         run(cluster, f"CREATE TABLE t (n INT); {insert.format(0)}")
         postgres.lag()
         for worker in cluster.workers[:1] * 3:
-            # A new disk would become a replica, which takes a commit.
             worker.kill()
             for copy in disks.copies_on(worker):
                 copy.unlink()
-            cluster.restart(worker)
+            cluster.restart(worker, empty_disk=lost == "disk")
             wait_until(lambda worker=worker: disks.copies_on(worker), "a repair")
             disks.wait_until_whole(cluster)
         await_service(cluster, asleep)
         assert ask(cluster, asleep, "SELECT count(*) FROM t") == [(66000,)]
         asleep.pause()
         postgres.fail_over()
+        if lost == "disk":
+            wait_until(lambda: ask(cluster, awake, test_recovery.RECOVER) == [], "a recovery")
         wait_until(lambda: ask(cluster, awake, later) == [(0,)], "the first coordinator")
         for n in range(1, 31):
             run(cluster, insert.format(n))

@@ -9,13 +9,14 @@ import pytest
 
 from harness import paths
 from harness.cluster import Cluster, Node, wait_until
-from tests.bugs import known_issue
+from tests.bugs import known_issue, on_each_catalog
 from tests.bugs.test_catalog import kill_all, snapshot, state_of
 from tests.bugs.test_histories import AHEAD, add_worker, await_state, start_with, with_flags
 from tests.bugs.test_recovery import (
     ACCEPT,
     NUMBERS,
     RECOVER,
+    await_workers,
     back_up,
     lose_catalog,
     replace_catalog,
@@ -111,18 +112,27 @@ def test_ops1_ops36_ops40_ops41_no_trial_is_taken_for_the_cluster(tmp_path, how,
             assert run(cluster, NUMBERS) == [(1,), (2,)]
 
 
-def replace_by_clones(cluster: Cluster, count: int, folder: Path) -> None:
-    """Snapshots of all machines go on with every id, and drop `t`. So many of their workers then
-    take the places of the cluster's. The originals are moved aside, and so keep their times."""
+def go_on_as_a_clone(cluster: Cluster, folder: Path) -> None:
+    """Snapshots of all machines go on with every id, and drop `t`. The original workers' folders
+    are moved to `folder`, and so keep their times. The catalog is then the original again."""
     fill_and_stop(cluster)
-    snapshot(cluster, folder / "real.db")
+    cluster.postgres.lag() if cluster.postgres else snapshot(cluster, folder / "real.db")
     for worker in cluster.workers:
         copy_folder(worker.dir.rename(folder / worker.name), worker.dir)
     start_with(cluster, cluster.workers)
     run(cluster, "DROP TABLE t")
     await_one_commit(cluster)
-    kill_all(cluster)
-    roll_back_in_place(cluster, folder / "real.db")
+    for node in cluster.coordinator, *cluster.workers:
+        node.kill()
+    if cluster.postgres:
+        cluster.postgres.fail_over()
+    else:
+        roll_back_in_place(cluster, folder / "real.db")
+
+
+def replace_by_clones(cluster: Cluster, count: int, folder: Path) -> None:
+    """So many of a clone's workers take the places of the cluster's."""
+    go_on_as_a_clone(cluster, folder)
     for worker in cluster.workers[count:]:
         shutil.rmtree(worker.dir)
         (folder / worker.name).rename(worker.dir)
@@ -136,6 +146,23 @@ def test_ops41_nor_is_a_clone_of_the_whole_cluster_beside_its_replicas(tmp_path)
         assert "have not gone on with" in str(error_of(cluster, RECOVER))
         assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
         assert run(cluster, ACCEPT) == []
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+@on_each_catalog
+def test_ops64_ops72_nor_are_clones_that_join_before_their_originals(tmp_path, catalog):
+    """The originals have to give up their disks' ids. With PostgreSQL the catalog is a standby."""
+    with started(tmp_path, workers=3, catalog=catalog) as cluster:
+        go_on_as_a_clone(cluster, tmp_path)
+        start_with(cluster, [])
+        clones = [add_worker(cluster, f"clone-{it.name}", it.dir) for it in cluster.workers]
+        await_state(cluster, clones, AHEAD)
+        for worker in cluster.workers:
+            add_worker(cluster, worker.name, tmp_path / worker.name)
+        await_workers(cluster, 6)
+        assert "have not gone on with" in str(error_of(cluster, RECOVER))
+        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
+        run(cluster, ACCEPT)
         assert run(cluster, NUMBERS) == [(1,), (2,)]
 
 

@@ -197,7 +197,7 @@ fn run9_poison_is_found_although_each_crash_makes_its_query_start_over() {
 #[test]
 fn a_client_that_was_refused_gets_no_page_of_another_request() {
     let mut reached = (73_008_105..73_009_000).map(|seed| simulate_failovers(seed).unwrap().0);
-    assert!(reached.any(|it| it.contains_key("queries that could not go on from their journal")));
+    assert!(reached.any(|it| it.contains_key("a client was refused the epoch of another request")));
 }
 
 #[test]

@@ -146,6 +146,9 @@ impl World {
         self.settle(at)?;
         self.coordinators[at].is_accepting = false;
         (0..self.workers.len()).for_each(|worker| self.tell(at, worker));
+        if do_they_matter && !is_proven && self.rng.random_bool(0.5) {
+            self.return_after_a_refusal(at, backup.clone())?;
+        }
         if do_they_matter {
             // A catalog that names none of the workers who went on cannot learn that they did.
             // Nor can it if new disks have their names, which says that they are gone.
@@ -160,6 +163,34 @@ impl World {
             self.lose_the_absent();
         }
         Ok(())
+    }
+
+    /// The catalog is rolled back in place to `before` an acceptance. A replica that went on is refused for its
+    /// later id, and ends. A coordinator that missed all that then meets only those that were given up.
+    fn return_after_a_refusal(&mut self, at: usize, before: Rc<Catalog>) -> Outcome {
+        self.change(at);
+        self.settle(at)?;
+        let has_left = |it: &Worker| {
+            it.is_up && before.set.contains(it.disk.id) && !it.disk.may_join(&before.cluster)
+        };
+        if !self.workers.iter().any(has_left) || self.old_primary.is_some() {
+            return Ok(());
+        }
+        let (workers, latest) =
+            (self.workers.clone(), std::mem::replace(&mut self.database, before));
+        let cut_off = std::mem::take(&mut self.coordinators[at].cut_off);
+        self.restart_coordinator(at, true);
+        (0..workers.len()).for_each(|worker| self.hear(at, worker));
+        self.workers.iter_mut().for_each(|it| it.is_up = !it.is_up && !it.is_lost_for_good);
+        self.restart_coordinator(at, true);
+        self.coordinators[at].record = self.database.epochs.last_commit();
+        self.note("returned after a refusal", ());
+        self.recover(at)?;
+        self.answer(at)?;
+        (self.workers, self.database) = (workers, latest);
+        self.restart_coordinator(at, true);
+        self.coordinators[at].cut_off = cut_off;
+        self.settle(at)
     }
 
     /// The workers that were given up are back, and those that went on are away.

@@ -11,7 +11,7 @@ use pivotwell_replication::{
 use rand::RngExt;
 
 use crate::files::Writer;
-use crate::world::{Catalog, Message, Outcome, Violation, World};
+use crate::world::{Catalog, Disk, Message, Outcome, Violation, World};
 
 #[derive(Default)]
 pub struct Coordinator {
@@ -218,9 +218,29 @@ impl World {
         }
     }
 
+    /// The call of a worker whose id the catalog does not know.
+    fn refuse(&mut self, at: usize, worker: usize) {
+        let Disk { id, cluster, .. } = self.workers[worker].disk.clone();
+        if self.rules.remembers_refusals
+            && !self.coordinators[at].cut_off.contains(&worker)
+            && self.refresh(at)
+            && self.database.set.contains(id)
+        {
+            let ids = (self.database.cluster.current.clone(), cluster.unwrap_or_default());
+            Rc::make_mut(&mut self.database).refused.insert(id, ids);
+            self.coordinators[at].end_period();
+            self.note("refused a replica", (at, worker));
+        }
+    }
+
     /// A worker's inventory.
     pub fn hear(&mut self, at: usize, worker: usize) {
-        if self.reaches(at, worker) && self.refresh(at) {
+        if self.workers[worker].is_up && !self.has_joined(worker) {
+            self.refuse(at, worker);
+        } else if self.reaches(at, worker) && self.refresh(at) {
+            if self.database.refused.contains_key(&self.workers[worker].disk.id) {
+                Rc::make_mut(&mut self.database).refused.remove(&self.workers[worker].disk.id);
+            }
             let (own, now) = (&mut self.coordinators[at], &mut self.workers[worker]);
             if self.database.adopts || now.disk.cluster.is_none() {
                 now.disk.follow(&self.database.cluster);
@@ -450,9 +470,10 @@ impl World {
         let (own, catalog) = (&self.coordinators[at], &self.database);
         let reports = self.reports(at, answers).into_iter();
         let ahead = own.ahead.iter().filter(|(_, commit)| !catalog.epochs.account_for(**commit));
+        let ahead = ahead.map(|it| *it.0).chain(catalog.refused_disks());
         let evidence = Evidence {
             set: &catalog.set,
-            reports: &reports.chain(ahead.map(|(it, _)| (*it, Report::Ahead))).collect(),
+            reports: &reports.chain(ahead.map(|it| (it, Report::Ahead))).collect(),
             local_record: match own.record {
                 Some(commit) if LocalRecord::is_ahead(commit, &catalog.epochs) => {
                     LocalRecord::Ahead
@@ -467,7 +488,9 @@ impl World {
             has_commits: catalog.epochs.last_commit().is_some(),
         };
         let verdict = judge(&evidence);
-        let may_outvote = verdict == Verdict::Stale && evidence.holds_without_those_ahead();
+        let may_outvote = verdict == Verdict::Stale
+            && catalog.refused_disks().next().is_none()
+            && evidence.holds_without_those_ahead();
         (verdict, may_outvote, evidence.rests_on_doubtful_disks())
     }
 
@@ -518,7 +541,7 @@ impl World {
     }
 
     pub fn believe(&mut self, at: usize) {
-        if self.origin() == Origin::Copy && !self.database.adopts {
+        if self.origin() == Origin::Copy {
             Rc::make_mut(&mut self.database).cluster = self.next_ids(&[]);
         }
         let catalog = Rc::make_mut(&mut self.database);

@@ -27,6 +27,7 @@ const ALL_RULES: Rules = Rules {
     renews_proofs: true,
     doubts_the_absent: true,
     takes_new_ids: true,
+    remembers_refusals: true,
 };
 /// Enough to find each rule's absence.
 const SEEDS: u64 = 10_000;
@@ -40,6 +41,9 @@ fn no_confirmed_change_is_lost_and_no_answer_is_old() {
         let mut world = World::new(seed, ALL_RULES);
         if let Err(violation) = world.run() {
             panic!("seed {seed}: {violation:?}, after\n{}", world.events.join("\n"));
+        }
+        if world.counts.contains_key(world::WRITTEN_OFF) {
+            println!("seed {seed} {}", world::WRITTEN_OFF);
         }
         world
             .counts
@@ -98,6 +102,7 @@ fn a_deletion_on_the_word_of_one_database_loses_a_file() {
     assert!(found.contains(&Violation::LostFile), "{found:?}");
 }
 
+/// Only a clone gets that far. With this rule, [it takes none](a_trial_with_the_id_of_the_cluster_gives_an_old_answer).
 #[test]
 fn an_acceptance_that_covers_all_lower_revisions_takes_a_change_away() {
     let found = violations_with(Rules { gives_up_by_id: false, takes_new_ids: false, ..ALL_RULES });
@@ -125,5 +130,12 @@ fn workers_that_were_given_up_and_vouch_give_an_old_answer() {
 #[test]
 fn a_trial_with_the_id_of_the_cluster_gives_an_old_answer() {
     let found = violations_with(Rules { takes_new_ids: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OldAnswer), "{found:?}");
+    assert!(!found.contains(&Violation::TakenChange), "{found:?}");
+}
+
+#[test]
+fn a_catalog_that_forgets_a_refused_replica_gives_an_old_answer() {
+    let found = violations_with(Rules { remembers_refusals: false, ..ALL_RULES });
     assert!(found.contains(&Violation::OldAnswer), "{found:?}");
 }

@@ -35,6 +35,8 @@ pub struct Rules {
     pub doubts_the_absent: bool,
     /// Otherwise the trial of a backup has the id of the cluster.
     pub takes_new_ids: bool,
+    /// Otherwise the catalog makes nothing of a replica that was refused for a later id.
+    pub remembers_refusals: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +77,8 @@ pub struct Catalog {
     pub cluster: ClusterIds,
     /// It was restored to adopt its folders, and has not been proven since.
     pub adopts: bool,
+    /// The replicas that have been refused under its current id, each with its own.
+    pub refused: BTreeMap<DiskId, (String, String)>,
     /// The set has had two members, and nobody has been retired or given up since.
     pub owes_two_replicas: bool,
 }
@@ -108,6 +112,7 @@ pub struct Disk {
     pub was_left_out: bool,
 }
 
+#[derive(Clone)]
 pub struct Worker {
     pub name: String,
     pub zone: Option<String>,
@@ -166,6 +171,14 @@ pub struct World {
 impl Catalog {
     pub fn mark(&self) -> Option<ReplicaMark> {
         Some(ReplicaMark { commit: self.epochs.last_commit()?, lineage: 0, versions: [0; 3] })
+    }
+
+    /// Those that count as ahead.
+    pub fn refused_disks(&self) -> impl Iterator<Item = DiskId> {
+        let counts = |(under, id): &(String, String)| {
+            *under == self.cluster.current && !self.cluster.include(id)
+        };
+        self.refused.iter().filter(move |it| counts(it.1)).map(|it| *it.0)
     }
 
     pub fn history(&self) -> History {
@@ -456,7 +469,8 @@ impl World {
         });
         self.recover(0)?;
         // Only an administrator can choose between two histories, go on without a replica, or tell from
-        // a clone a history that was forced and reached no quorum. In the last two, that must cost no change.
+        // a clone a history that was forced and reached no quorum, or left a quorum of the catalog's replicas
+        // behind. In the last two, that must cost no change.
         let set = &self.database.set;
         let is_up = |replica: &Replica| {
             let up = (0..self.workers.len()).filter(|it| self.has_joined(*it));
@@ -466,7 +480,12 @@ impl World {
         let may_be_a_clone = best.is_some_and(|it| {
             let forced_at = it.history().forced_at;
             let took_part = |disk: &Disk| disk.told.is_some_and(|it| it.revision >= forced_at);
-            !it.set.could_hide_a_commit(|id| own.iter().any(|it| it.id == id && took_part(it)))
+            let has = |id, part| {
+                own.iter().any(|it| it.id == id && it.told.is_some() && took_part(it) == part)
+            };
+            Some(forced_at) > self.database.epochs.last_commit().map(|it| it.revision).or(Some(0))
+                && (!it.set.could_hide_a_commit(|id| has(id, true))
+                    || set.is_quorum(|id| has(id, false)))
         });
         let needs_only_a_word = (may_be_a_clone || !set.replicas().all(is_up))
             && self.confirmed.iter().all(|id| self.database.changes.contains_key(id));

@@ -276,7 +276,12 @@ impl World {
         let (planner, user) = (Box::new(account.origin.clone()), account.user.clone());
         let saves: Vec<_> = account.journal.values().cloned().collect();
         let replayed = match self.coordinators[at].taken.contains(&term) {
-            true => Err(Error::journal_lost()),
+            true => {
+                if matches!(by, Claimant::Client) {
+                    self.coverage.note("a client was refused the epoch of another request");
+                }
+                Err(Error::journal_lost())
+            }
             false => {
                 Replayed::new(term, self.scheduled, planner, Default::default(), &saves, client)
             }

@@ -17,7 +17,7 @@ fn uneven_machines_end_together_with_their_own_files() {
 #[test]
 fn a_slow_holder_keeps_working_and_gets_no_readers() {
     let mut cluster = Cluster::of(SETUP, STEADY);
-    cluster.strike(20, Fault::Slow(3.0));
+    cluster.strike(20, Fault::Slow(10.0));
     let tail = cluster.tail_of(Kind::InPlace);
     let Meter { sent, useful_work, .. } = cluster.meters()[20];
     assert!(sent.0 < 100_000 && useful_work > 0.0, "{sent} sent, {useful_work} done");
@@ -37,7 +37,7 @@ fn costly_rows_of_a_few_holders_are_spread_over_strangers() {
     let hardware = Hardware { work_cost: 30.0, ..STEADY };
     let tail = Cluster::of(Setup { workers: 32, ..SETUP }, hardware).tail_of(Kind::Month);
     // A third of the workers hold the month.
-    assert!(tail.over_ideal < 2.0 && tail.remote > 0.3, "{tail:?}");
+    assert!(tail.over_ideal < 1.5 && tail.remote > 0.3, "{tail:?}");
 }
 
 /// Each worker has little more than a slice of each lap, so a window of the cutter spans several laps.
