@@ -14,3 +14,6 @@
 To erase them would take a statement of its own, and would make that backup useless.
 
 **Tests.** Two `test_n13_…` in `tests/bugs/test_open_limits.py`. That of erased values is expected to fail.
+
+**Why no fix is left to try.** A value can stand in the text of any statement, also of one that names no table, so only a history without texts is sure to lack it. Clients rely on
+`system.queries.sql`. And a backup that lost a table when that was dropped would fail in the very case that it is for. `EXPIRE BACKUPS` ends that copy.

@@ -13,3 +13,6 @@
 **Open.** A hidden row of a quarter of the largest size can still fail. Even `SELECT x, lower(x)` doubles a row, so to close that would compute nearly every view over a subquery whole, for each lookup.
 
 **Tests.** `test_sec16_…` in `tests/bugs/test_hidden_values.py`, of which one is expected to fail. Nobody but its fixer has tried to break it yet.
+
+**Why no other fix is left.** The error would have to be the same whether or not a reader's condition lets the hidden row through. A limit four times as high in such queries breaks the memory budget, and
+a row that is too large for the scan would still tell. To compute apart only where a table has such a row needs each column's longest value, which no external file states.
