@@ -539,8 +539,8 @@ def test_p38_a_restore_takes_no_query_over_and_gives_out_no_id_again(tmp_path):
 def test_p40_a_write_at_another_coordinator_may_follow_an_acceptance_at_once(tmp_path, catalog):
     with started(tmp_path, coordinators=2, catalog=catalog) as cluster:
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
-        for _ in range(3):
-            backup = back_up(cluster)
+        for day in "monday", "tuesday", "wednesday":
+            backup = back_up(cluster, day)
             run(cluster, "INSERT INTO t VALUES (2)")
             lose_catalog(cluster, backup)
             with cluster.connect(cluster.coordinators[1]) as other:

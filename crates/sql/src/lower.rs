@@ -265,7 +265,10 @@ impl Lowering {
             LogicalPlan::Unnest(unnest) => self.unnest(unnest),
             LogicalPlan::RecursiveQuery(recursive) => self.recursive(recursive),
             LogicalPlan::SubqueryAlias(alias) if hidden_view(plan).is_some() => {
-                self.lower(&alias.input).and_then(|view| self.fence(view))
+                let was_in_view = std::mem::replace(&mut self.definitions.is_in_view, true);
+                let view = self.lower(&alias.input);
+                self.definitions.is_in_view = was_in_view;
+                self.fence(view?)
             }
             LogicalPlan::SubqueryAlias(alias) => self.lower(&alias.input),
             LogicalPlan::Subquery(subquery) => self.lower(&subquery.subquery),

@@ -93,7 +93,9 @@ impl Lowering {
         let is_bounded = BOUNDED.contains(&physical.fun().name()) && !physical.is_distinct();
         let states = states.try_collect()?;
         definitions.exprs[call.index()].call = call_traits(expr, &physical, &input)?;
-        definitions.exprs[call.index()].terms = super::terms::of_call(expr, &input);
+        if !definitions.is_in_view {
+            definitions.exprs[call.index()].terms = super::terms::of_call(expr, &input);
+        }
         let is_percentile = matches!(Narrower::of(&physical, 1.0), Ok(Some(_)));
         self.define_factors(call, expr)?;
         Ok(AggregateCall {

@@ -31,6 +31,8 @@ pub(super) struct Definitions {
     pub catalog_rows: CatalogRows,
     /// The query reads a view that hides rows.
     pub hides_rows: bool,
+    /// What is being lowered lies behind such a view's barrier.
+    pub is_in_view: bool,
     /// The query has an expression that must not meet the rows that a view hides.
     pub is_fenced: bool,
     /// For each column, whether its name is only the text of what computes it.
@@ -48,6 +50,7 @@ impl Definitions {
             estimator: Estimator::default(),
             catalog_rows: CatalogRows::default(),
             hides_rows: false,
+            is_in_view: false,
             is_fenced: false,
             unnamed: Vec::new(),
             functions,
