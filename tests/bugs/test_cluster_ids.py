@@ -18,7 +18,7 @@ from tests.bugs.test_histories import AHEAD, add_worker, await_state, start_with
 from tests.bugs.test_recovery import ACCEPT, NUMBERS, await_workers, back_up, started
 from tests.bugs.test_storage import run
 from tests.bugs.test_trials import await_one_commit, await_refusal, copy_folder, fill_and_stop
-from tests.test_adoption import restore
+from tests.test_adoption import ids, restore
 from tests.test_catalog_quorum import await_replicas, roll_back_in_place
 
 REFUSALS = ["55000", "57014"]
@@ -202,6 +202,33 @@ def test_id6_workers_that_were_pointed_at_a_rehearsal_can_come_back(cluster, tmp
     )
     assert all(it.alive for it in cluster.workers), "the rehearsal has kept them"
     assert numbers(cluster) == [1, 2, 3]
+
+
+def test_id8_a_clone_refuses_the_original_of_a_worker_that_it_has(cluster, tmp_path):
+    """The original has no commit that the clone lacks."""
+    fill_and_stop(cluster)
+    clone = on_copies(cluster, tmp_path)
+    snapshot(cluster, clone.catalog)
+    with clone:
+        drop_the_table(clone)
+        original = add_worker(clone, "stray", cluster.workers[0].dir)
+        await_refusal(clone, [original])
+    start_with(cluster, cluster.workers, empty_disk=False)
+    assert numbers(cluster) == [1, 2]
+
+
+def test_id9_a_database_that_is_made_from_a_template_is_a_copy(tmp_path):
+    with started(tmp_path, workers=1, catalog="postgres") as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        first = ids(cluster)
+        cluster.stop()
+        cluster.postgres.administer(
+            "ALTER DATABASE postgres RENAME TO original",
+            "CREATE DATABASE postgres TEMPLATE original",
+        )
+        cluster.start()
+        run(cluster, "DROP VIEW v")
+        assert ids(cluster).isdisjoint(first)
 
 
 def test_id7_a_rehearsal_that_runs_the_clusters_schedule_harms_none_of_its_backups(

@@ -33,6 +33,23 @@ def test_pol3_a_refresh_shows_the_owner_no_row_of_the_refresher(boss, ben, table
     assert ben("FROM kept") == [(1,)]
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM system.queries WHERE user_name = 'boss'",
+        "SELECT count(*) FROM pg_stat_activity WHERE usename = 'boss'",
+        "SELECT count(*) FROM pg_policies",
+        "SELECT count(*) FROM {} WHERE who = 'boss'",
+    ],
+)
+def test_pol7_nor_anything_that_the_refreshers_login_sees(boss, ann, ben, table, query):  # noqa: F811
+    ann("""CREATE POLICY more ON t
+        USING (who = session_user OR current_setting('is_superuser') = 'on')""")
+    ben(f"CREATE MATERIALIZED VIEW kept AS {query.format(table)}")
+    boss(f"REFRESH MATERIALIZED VIEW {ben}.kept")
+    assert ben("FROM kept") == [(0,)]
+
+
 @pytest.mark.parametrize("name_is_known", [False, True])
 def test_pol5_an_iceberg_table_that_is_renamed_elsewhere_shows_no_hidden_row(
     tmp_path, name_is_known

@@ -9,6 +9,8 @@ use pivotwell_replication::Origin;
 use crate::{Catalog, Database, Durability, Period, Transaction, identity, values};
 
 const HOME: &str = "home";
+/// The OID of that database, on a server. One that is made from a template differs in nothing else.
+const HOME_DATABASE: &str = "home database";
 /// A random number that each backup and each restore draws anew.
 pub(crate) const COPY: &str = "copy";
 /// It is 1 from when a coordinator finds the catalog stale until the next proof.
@@ -48,14 +50,16 @@ impl Catalog {
         self.note_staleness(false)?;
         self.note_refused_recovery(false)?;
         let (noted, now) = homes(self.database())?;
-        if noted == now || self.period() != period {
+        let (noted_oid, oid) = self.database().read(|db| database_oids(self.database(), db))?;
+        if noted == now && noted_oid == oid || self.period() != period {
             return Ok(());
         }
         self.database().write(Durability::Now, |db| {
             // Also one that was restored: its file may have been copied since, with the id that it got.
-            if origin(db.counter(HOME)?, now) == Origin::Copy {
+            if origin(noted_home(self.database(), db)?, now) == Origin::Copy {
                 identity::succeed(db, &[])?;
             }
+            set_counter(db, HOME_DATABASE, oid)?;
             identity::forget_restore(db).and_then(|()| note(db, now))
         })?;
         self.database().observe()
@@ -103,7 +107,19 @@ fn origin(noted: u64, now: u64) -> Origin {
 /// The one that it has noted, or else 0, and the one that it has.
 fn homes(database: &Database) -> Result<(u64, u64)> {
     let now = format!("SELECT {}", database.identity());
-    database.read(|db| Ok((db.counter(HOME)?, db.value(&now, &[])?.unwrap_or(0))))
+    database.read(|db| Ok((noted_home(database, db)?, db.value(&now, &[])?.unwrap_or(0))))
+}
+
+fn noted_home(database: &Database, db: &Transaction) -> Result<u64> {
+    let (noted, now) = database_oids(database, db)?;
+    if noted == 0 || noted == now { db.counter(HOME) } else { Ok(NOWHERE) }
+}
+
+/// The one that it has noted and the one that it has, each 0 if there is none.
+fn database_oids(database: &Database, db: &Transaction) -> Result<(u64, u64)> {
+    let sql = "SELECT oid::bigint FROM pg_database WHERE datname = current_database()";
+    let now = if database.files().is_empty() { db.value(sql, &[])? } else { None };
+    Ok((db.counter(HOME_DATABASE)?, now.unwrap_or(0)))
 }
 
 /// For a copy, which may be put into the very file or database that it came from.

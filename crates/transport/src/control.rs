@@ -265,7 +265,17 @@ impl Control {
         let Some(Up::Report(Report::Hello(hello))) = incoming.message().await? else {
             return Err(Status::failed_precondition("the stream must begin with a hello"));
         };
-        let claim = self.host.claims.claim(&hello)?;
+        let claim = self.host.claims.claim(&hello).map_err(|refusal| {
+            let is_former = allegiance.cluster.is_some_and(|it| !host.cluster.is_current(&it));
+            // It would come back as a new disk, and the clone would delete the files that it has dropped.
+            if is_former && !host.adopts && self.host.is_cloned(hello.disk.id) {
+                return Status::permission_denied(format!(
+                    "the worker belongs to another cluster: {} has taken a new id, and has a copy of its folder",
+                    host.name
+                ));
+            }
+            refusal
+        })?;
 
         let (orders, outgoing) = mpsc::unbounded_channel();
         let (listening, abandoned) = oneshot::channel::<()>();

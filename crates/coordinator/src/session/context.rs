@@ -173,6 +173,7 @@ impl Context<'_> {
     ) -> Planning {
         let TransactionState { times, snapshot, listings, .. } = &self.transaction;
         let viewer = Viewer {
+            login: None,
             identity: self.identity.clone(),
             pid: self.activity.pid,
             temporary_schema: self.temporary_schema.into(),

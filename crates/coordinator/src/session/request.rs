@@ -342,7 +342,8 @@ impl Request {
 
     fn resolve(&mut self, written: &ast::Query) -> Result<Resolved> {
         let (mut query, directory) = (Box::new(written.clone()), self.host.tables.directory()?);
-        self.viewer.identity = directory.users.current(&self.viewer.identity)?;
+        let user = self.viewer.login.as_mut().unwrap_or(&mut self.viewer.identity);
+        *user = directory.users.current(user)?;
         let reader = match self.principal()? {
             user if self.statement.may_read.is_some() => {
                 directory.principal_beside(&user, RoleId::CLUSTER)

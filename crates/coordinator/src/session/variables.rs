@@ -517,10 +517,10 @@ impl Variables {
         }
     }
 
-    /// These variables after a `SET ROLE`. Whoever acts by them is checked as usual.
-    pub fn with_role(&self, role: &str) -> Self {
-        let mut variables = self.clone();
-        variables.remembered.insert(ROLE.into(), role.into());
+    /// These variables after a `SET ROLE`, with that role's `is_superuser`. Whoever acts by them is checked as usual.
+    pub fn of_role(&self, role: &Identity) -> Self {
+        let mut variables = Self { admin: role.admin, ..self.clone() };
+        variables.remembered.insert(ROLE.into(), role.name.clone());
         variables
     }
 

@@ -65,7 +65,7 @@ pub async fn page(
 ) -> Result<Vec<RecordBatch>> {
     match find(tables, name).await?.source {
         Source::Here(table) => table.read(tables.clone(), filter, Some(reader)).await,
-        Source::Remote(tables) => tables.system_page(name, filter),
+        Source::Remote(tables) => tables.system_page(name, filter, Some(&reader)),
     }
 }
 
@@ -99,7 +99,9 @@ impl Scan {
             Source::Here(table) => {
                 table.read(table.tables.upgrade()?, self.filter.clone(), self.reader.clone()).await
             }
-            Source::Remote(tables) => tables.system_page(&self.table.name, self.filter.clone()),
+            Source::Remote(tables) => {
+                tables.system_page(&self.table.name, self.filter.clone(), self.reader.as_deref())
+            }
         }
     }
 

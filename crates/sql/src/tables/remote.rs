@@ -43,7 +43,7 @@ use pivotwell_catalog::{
 use pivotwell_dialect::{CATALOG, SCHEMA, TableKeys, to_error};
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::Query;
-use pivotwell_protocol::{Error, Result, Rows};
+use pivotwell_protocol::{Error, Identity, Result, Rows};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -93,7 +93,8 @@ pub enum Question {
     View(String),
     ViewOutlines,
     SystemSchemas,
-    SystemPage(String, QueryFilter),
+    /// With the user for whom the query is planned.
+    SystemPage(String, QueryFilter, Option<Identity>),
     /// Answers [`Reply::Evaluate`].
     Evaluated(Result<SentBatch>),
 }
@@ -309,8 +310,14 @@ impl RemoteTables {
         Ok(self.0.system.get_or_init(|| schema).clone())
     }
 
-    pub(crate) fn system_page(&self, name: &str, filter: QueryFilter) -> Result<Vec<RecordBatch>> {
-        let page: Vec<SentBatch> = self.ask(Question::SystemPage(name.into(), filter))?;
+    pub(crate) fn system_page(
+        &self,
+        name: &str,
+        filter: QueryFilter,
+        reader: Option<&Identity>,
+    ) -> Result<Vec<RecordBatch>> {
+        let page: Vec<SentBatch> =
+            self.ask(Question::SystemPage(name.into(), filter, reader.cloned()))?;
         Ok(page.into_iter().map(|batch| batch.0).collect())
     }
 

@@ -39,6 +39,8 @@ const FIRST_OID: i32 = 16_384;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Viewer {
     pub identity: Identity,
+    /// The session's user, while it is shown only what another's `identity` would be.
+    pub login: Option<Identity>,
     pub pid: i32,
     pub temporary_schema: String,
     pub variables: Variables,
@@ -121,7 +123,13 @@ pub struct Snapshot {
 
 impl Viewer {
     pub fn actor(&self) -> Actor {
-        self.variables.actor(&self.identity, &self.temporary_schema)
+        self.variables.actor(self.login.as_ref().unwrap_or(&self.identity), &self.temporary_schema)
+    }
+
+    /// For a query whose rows `owner` gets to read. The session's user must be able to take that role.
+    pub fn on_behalf_of(&self, owner: Identity) -> Self {
+        let (variables, login) = (self.variables.of_role(&owner), Some(self.identity.clone()));
+        Self { identity: owner, login, variables, cursors: Vec::new(), ..self.clone() }
     }
 }
 

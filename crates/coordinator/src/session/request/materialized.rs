@@ -2,7 +2,7 @@
 
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
-use pivotwell_catalog::{Need, QualifiedName, Refill, RoleId, WrittenName, conflict};
+use pivotwell_catalog::{Need, QualifiedName, Refill, WrittenName, conflict};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::{Creation, Insertion};
 
@@ -53,15 +53,16 @@ impl Request {
         let definition = old.definition.clone();
         let insertion = Insertion::into_new(definition.clone(), layout.clone());
         let renamed = |text: String| text.replace(&view.name, &entry.name);
-        // A policy or a view may choose rows by `current_user`, and the owner gets to read them.
+        // A policy, a view or a system table may choose rows by the user, and the owner gets to read them.
         // What was made before the first user belongs to the cluster, and so to every administrator.
-        let own = self.viewer.variables.clone();
-        let owner = directory.role_name(entry.owner);
-        if entry.owner != RoleId::CLUSTER && owner != who.name {
-            self.viewer.variables = own.with_role(owner);
+        let own = self.viewer.clone();
+        if let Some(owner) = directory.users.by_id(entry.owner.0)
+            && own.identity.account != Some(owner.id)
+        {
+            self.viewer = own.on_behalf_of(owner.identity());
         }
         let rows = self.assigned(&insertion, query).await;
-        self.viewer.variables = own;
+        self.viewer = own;
         let rows = rows.map_err(|error| Error {
             message: renamed(error.message),
             detail: error.detail.map(renamed),

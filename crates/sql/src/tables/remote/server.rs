@@ -169,8 +169,12 @@ impl TableServer {
             Question::View(id) => encode(Ok(self.views.get(&id))),
             Question::ViewOutlines => encode(Ok(views::outlines(&self.views))),
             Question::SystemSchemas => encode(system::schemas(&tables).await),
-            Question::SystemPage(name, filter) => {
-                let page = system::page(&tables, &name, filter, self.reader.clone()).await;
+            Question::SystemPage(name, filter, reader) => {
+                // It is another if the statement refreshes their materialized view.
+                let other =
+                    reader.filter(|it| it.account.is_some() && it.account != self.reader.account);
+                let reader = other.map_or_else(|| self.reader.clone(), Arc::new);
+                let page = system::page(&tables, &name, filter, reader).await;
                 encode(page.map(|page| page.into_iter().map(SentBatch).collect_vec()))
             }
             Question::Evaluated(_) => Err(Error::internal("no filter was to be evaluated")),
