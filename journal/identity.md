@@ -55,13 +55,17 @@ the new id only when it is told of a commit, and one that is ahead is told of no
 
 A clone [replaced its original's backups](bugs/id7-a-clone-replaces-the-backups.md).
 
+A database that `CREATE DATABASE … TEMPLATE` made was not seen as a copy, since its tables keep their OIDs. The database's own OID is now noted too, in a counter of its own, so that an upgraded catalog does not look moved.
+
 A clone's workers that joined before their originals were taken by `RECOVER`, since the originals then give up their disks' ids. Two workers with one disk prove that there is a clone. So such a disk now
 shows no later commit to a recovery, until the coordinator restarts. The rule that it replaces guessed by the workers' names.
 
 ## What is left
 
 A rehearsal with `--adopt` takes a real worker that joins before its proof, and later one that has no commit which it lacks. The first is what `--adopt` asks for. The second has the same bytes as a worker
-that was away during a real recovery, or was rolled back by a snapshot, and those must catch up unaided. The cluster loses that one replica, and repairs it.
+that was away during a real recovery, or was rolled back by a snapshot, and those must catch up unaided. So does a cluster that was copied by hand, which is a moved one as far as it knows.
+It deletes that worker's files of tables that it has dropped, so a table is lost if it gets all holders. It refuses the worker only where both the original and its copy run, which no rollback explains.
+For the same reason a session behind a gateway may move to it: the cluster's sessions must outlive a move of its catalog.
 
 Snapshots of all machines keep every id, and a start from them looks like a start after a loss of power. A new id at each such start would outdate every backup
 at each outage. So if the clone's workers replace most replicas, a recovery takes the clone's changes: the same steps are a rollback of the catalog and a minority, which it must mend.
