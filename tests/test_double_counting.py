@@ -114,7 +114,8 @@ def test_repeats_are_found_where_a_side_is_grouped_before_the_join(cluster):
     with cluster.connect() as connection:
         [told] = warnings_of(connection, sql)
         # Each row has 100,000 copies. A task sees only those that its own slice makes.
-        assert 10_000 <= float(re.search(r"about ([\d.]+) times", told)[1]) <= 100_000
+        slices = 100_000 / float(re.search(r"about ([\d.]+) times", told)[1])
+        assert round(slices, 3) in range(1, 11)
 
 
 def test_the_setting_makes_it_an_error_or_turns_it_off(cluster):

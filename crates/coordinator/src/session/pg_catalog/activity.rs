@@ -31,7 +31,11 @@ pub fn layout() -> SchemaRef {
 }
 
 pub fn columns(snapshot: &Snapshot) -> Result<Columns> {
-    let rows = snapshot.host.activity()?;
+    let (mut rows, viewer) = (snapshot.host.activity()?, &snapshot.viewer);
+    // They are those that the session's own user may see.
+    if viewer.login.is_some() && !viewer.identity.admin {
+        rows.retain(|it| it.user.account == viewer.identity.account);
+    }
     let times = |of: fn(&SessionRow) -> Option<DateTime<Utc>>| -> ArrayRef {
         let micros = rows.iter().map(|row| of(row).map(|at| at.timestamp_micros()));
         Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone(UTC))

@@ -140,8 +140,9 @@ pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
         "pg_rewrite" => rights::view_rules(snapshot),
         "pg_depend" => rights::dependencies(snapshot),
         "pg_prepared_statements" => {
-            let (names, statements): (Vec<_>, Vec<_>) =
-                snapshot.host.prepared()?.into_iter().unzip();
+            let own =
+                snapshot.host.prepared()?.into_iter().filter(|_| snapshot.viewer.login.is_none());
+            let (names, statements): (Vec<_>, Vec<_>) = own.unzip();
             vec![("name", texts(names)), ("statement", texts(statements))]
         }
         "pg_proc" => procedures(),
