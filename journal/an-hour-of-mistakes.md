@@ -23,7 +23,7 @@ The last column has the same script on builds with the fixes. Those have not had
 | Of two coordinators on a catalog that was rolled back, the one that a refused worker did not call gave old rows. | Only one coordinator's memory had the refusal. | Held |
 | `OLDER THAN '30'` and `retention = 7` meant seconds. | An interval needs no unit. | Both are refused |
 | A bare `VACUUM` erases every dropped table of its user. | It is meant to. The manual did not say so. | |
-| **A refresh leaked.** A user's materialized view of `system.queries`, refreshed by an administrator, showed everybody's statements. Policies on `session_user` or `is_superuser` gave hidden rows. | The refresh took the owner's role, and kept the refresher's login. | Held, but for `pg_stat_activity`, which still showed other users' statements |
+| **A refresh leaked.** A user's materialized view of `system.queries`, refreshed by an administrator, showed everybody's statements. Policies on `session_user` or `is_superuser` gave hidden rows. | The refresh took the owner's role, and kept the refresher's login. | Held, but for `pg_stat_activity`, which was [mended after that](bugs/pol7-a-refresh-with-the-refreshers-login.md) |
 | A policy that compares a `timestamptz` with a date follows the reader's time zone, as in PostgreSQL. | The manual said UTC. | |
 | An author who writes days first can still put such a date in a policy, as `'10:00 01/02/2026'`. Readers then get the rows of another day. | The guard looks only at the start of a text. | Not tried again |
 
