@@ -43,3 +43,6 @@ Either way the new plan must cost less than half of the pairs that are left. Whe
 
 At scale 10 on three workers of two slots, the join above takes 1.2 to 1.4 processor seconds, and its hand-written form 1.4 to 1.7, in three turns of a release build on an overloaded machine. The answers are equal.
 With true statistics the pivot came in no query of freight at scale 10, nor of TPC-H, TPC-DS, music, `groups`, `keys`, `nulls` and `warehouse` at scale 0.4. Larger scales of those were not tried.
+
+With `0b5f85c3` on two workers of two slots, it came in none of 211 queries: TPC-H, TPC-DS, music, `keys`, `nulls` and `warehouse` at scale 1, `wide` at 0.4, and freight at 4. So the pivot slows none of those.
+What its samples and its search cost them was not timed, since no setting turns it off alone. With millions of rows for each slot it comes in freight `06`, which [gains by it](walls-in-plans.md#measured).

@@ -39,3 +39,26 @@ so its top-N never rests. The stand-ins had no top-N.
 
 Runs differ widely, and no slow one was profiled. In the last two, the stages account for about 4.5 processor seconds, and the query's own record for 9 to 10. The ranges take 1.4 of those, with their sorts.
 The warm buckets, which are cut in 270 to 440 slices, take 2.1. Where the rest goes is not known. At scale 10 on four workers of three slots, the scene takes 1.85 times its control.
+
+## Fewer slices, and a faster sort
+
+A profile on 48 workers showed two causes. A lookup was expected to yield all of its pairs, so its warm buckets were cut into 319 slices, and each made pairs until it turned to searching.
+It is now expected to yield one row, and its hot buckets search from the start. And a sorted exchange compared whole keys wherever their first twelve bytes were alike, as those of decimals are.
+It now shares the sort operator's way, and so do ordered aggregates.
+
+These are release builds of `f2e18eab` and `0b5f85c3` on twelve cores, one after the other, and each figure is the median of three runs. The two changes were not timed apart, but only the sort bears on the last two rows.
+
+| | Aim | Before | After |
+|---|--:|--:|--:|
+| Processor seconds of the command above, on 6 workers | | 3.9 | 4.0 |
+| On 48 | | 11.5 | 7.7 |
+| On 160 | 8.0 | Not run again | **18.1**, in 1.7 s |
+| At scale 10 on four workers of three slots: `hot_key` over its control | 2 | 1.79 | 1.19 |
+| `string_agg` | 2 | 10.5 | 1.79 |
+| `window_rank` | 2 | 3.85 | **3.43** |
+
+**On 160 workers** one run's stages took 4.1 processor seconds, and sending its rows 6.6, against 0.6 on six workers. Each of 136 attempts at a range reads from all 39 sorted outputs, with no relay.
+The other 7 s are in no step of the query, and were not profiled. The control takes 3.8 s there, against 1.5 on six.
+
+**A rank over one partition** sorts its rows three times: for the exchange, for the edges of the ranges, and for the window. Its control sorts them once, in partitions of a hundred rows. Before the change those took 2.6, 1.0 and 1.1
+processor seconds, against 0.8. The second sort would go if a range's edges were only counted, and the third if readers merged the sorted runs.
