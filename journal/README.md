@@ -102,6 +102,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Who is a member, and how does one leave?](membership.md) | Whoever has the one certificate. A drain is one report. |
 | [What grows with the square of the workers?](many-workers.md) | Calls and connections. Small stages get few workers, and wide exchanges get relays. With what failed on 1,000 machines. |
 | [What does a shuffle's time go on?](fewer-bytes-in-a-shuffle.md) | Bytes, and visits to short runs. TLS is a fiftieth. |
+| [What is left to gain by the grid?](keys-without-their-buckets.md) | The bits of a key that its bucket implies, and help for a slow column. A byte costs little more than in plain TCP. |
 | [Should a reader wait for a lost output?](waiting-for-a-lost-output.md) | Yes, if it has worked for longer than that takes to make. |
 | [How do a shuffle's rows reach their readers?](packs-and-grids.md) | Once for each worker, directly or through a grid. |
 | [How wide is a shuffle?](wide-shuffles.md) | As wide as its data, with outputs laid out for their readers. |
