@@ -249,7 +249,7 @@ impl Machine {
         let numbers = (self.id as usize, self.disk as usize);
         let Price { computing, receiving, mut requests, finished, stored_rows, remote_rows } =
             price(&task, case, &mut open.inputs, self.hardware, numbers);
-        let computing = computing * luck(&task, self.hardware);
+        let computing = computing * case.work_cost * luck(&task, self.hardware);
         self.meter.stored_rows += stored_rows;
         self.meter.remote_rows += remote_rows;
         let (useful_work, scanned) = (computing, Bytes(stored_rows as u64 * ROW_BYTES));

@@ -72,6 +72,8 @@ pub const PEAK_HOUR: [(Kind, u32); 5] = [
 /// What is true of one query.
 pub struct Case {
     pub kind: Kind,
+    /// A factor on its tasks' work, which its planner does not know of.
+    pub work_cost: f64,
     /// For each table, the share of its rows that pass.
     pub passing: Vec<f64>,
     /// For each column, the number of values that it ranges over.
@@ -89,6 +91,7 @@ impl Case {
         let domains = query.columns.iter().filter_map(|column| column.distinct).collect();
         Self {
             kind,
+            work_cost: 1.0,
             passing,
             domains,
             first_hot_file: None,

@@ -35,3 +35,28 @@ fn a_long_join_gains_ground_while_each_worker_is_replaced_again_and_again() {
         "{took:?} against {calm:?}"
     );
 }
+
+/// The time of a query whose work is so many times its price, while `others` are kept running.
+fn time_among(cluster: &mut Cluster, kind: Kind, work_cost: f64, others: &[Kind]) -> Duration {
+    let query = cluster.next_query;
+    cluster.submit(kind);
+    cluster.cases.entry(query).and_modify(|it| it.0.work_cost = work_cost);
+    others.iter().for_each(|&other| cluster.submit(other));
+    loop {
+        for ended in cluster.step() {
+            if ended.kind == kind {
+                return ended.took;
+            }
+            cluster.submit(ended.kind);
+        }
+    }
+}
+
+#[test]
+fn a_query_that_is_priced_far_too_high_does_not_wait_behind_longer_ones() {
+    let mut cluster = Cluster::of(Setup { rows_a_worker: 40_000_000, ..THREE }, TWO_SLOTS);
+    let alone = time_among(&mut cluster, Kind::Star, 0.02, &[]);
+    let other = cluster.alone(Kind::Sieve).took;
+    let took = time_among(&mut cluster, Kind::Star, 0.02, &[Kind::Sieve; 8]);
+    assert!(alone < other && took < 4 * other, "{took:?}, with {alone:?} and {other:?} alone");
+}
