@@ -9,8 +9,7 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use pivotwell_protocol::{
     AttemptId, AttemptUsage, ExchangeId, Failure, Finished, Heartbeat, Hello, Layout, Manifest,
-    Order, Pace, Piece, Precedence, QueryId, Report, StageId, StepPositions, StepUsage, Task,
-    Usage,
+    Order, Pace, Piece, QueryId, Report, StageId, StepPositions, StepUsage, Task, Usage,
 };
 use pivotwell_transport::control::{self, Allegiance};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -33,19 +32,16 @@ struct PretendedAttempt {
     finished: Finished,
     /// How long it waits.
     takes: Duration,
+    due: Duration,
     rows_scanned: u64,
     rows_local: u64,
-    /// How long it has had a slot, as of the stand-in's last look.
-    had: Duration,
-    has_slot: bool,
-    /// The slot time that heartbeats have told of.
-    told: Duration,
+    /// `None` while it waits for a slot.
+    began: Option<Instant>,
 }
 
 struct OpenQuery {
     pretended: Arc<PretendedQuery>,
     manifests: HashMap<ExchangeId, Arc<Manifest>>,
-    precedence: Precedence,
 }
 
 struct StandIn {
@@ -55,7 +51,6 @@ struct StandIn {
     reports: UnboundedSender<Report>,
     queries: HashMap<QueryId, OpenQuery>,
     usage_told: Instant,
-    looked_at: Instant,
     attempts: BTreeMap<AttemptKey, PretendedAttempt>,
 }
 
@@ -74,13 +69,11 @@ pub async fn serve(
         })
         .await?;
     let (pace, queries, attempts) = Default::default();
-    let (usage_told, looked_at) = (Instant::now(), Instant::now());
     let mut worker =
-        StandIn { fleet, hello, pace, reports, queries, usage_told, looked_at, attempts };
+        StandIn { fleet, hello, pace, reports, queries, usage_told: Instant::now(), attempts };
     let mut next_beat = Instant::now();
     loop {
-        let running = worker.attempts.values().filter(|it| it.has_slot);
-        let ends = running.map(|it| worker.looked_at + (it.takes - it.had));
+        let ends = worker.attempts.values().filter_map(PretendedAttempt::end);
         tokio::select! {
             order = orders.next() => worker.obey(order.context("the stream ended")??)?,
             () = sleep_until(ends.fold(next_beat, Instant::min)) => {}
@@ -95,14 +88,12 @@ pub async fn serve(
 }
 
 impl PretendedAttempt {
-    fn share_done(&self) -> f64 {
-        if self.had < self.takes { self.had.div_duration_f64(self.takes) } else { 1.0 }
+    fn end(&self) -> Option<Instant> {
+        Some(self.began? + self.takes)
     }
 
-    /// Since the last. It is as large as a real one.
-    fn usage(&mut self, id: AttemptId) -> (AttemptId, StageId, AttemptUsage) {
-        let so_far = self.finished.counts.busy.mul_f64(self.share_done());
-        let busy = so_far.saturating_sub(std::mem::replace(&mut self.told, so_far));
+    /// As large as a real one. Only the last report of an attempt has its time.
+    fn usage(&self, id: AttemptId, busy: Duration) -> (AttemptId, StageId, AttemptUsage) {
         let each = busy / self.steps as u32;
         let mut steps = vec![StepUsage { time: each, cpu: each, ..Default::default() }; self.steps];
         steps[self.steps - 2].output = self.finished.outputs[0].size;
@@ -114,9 +105,9 @@ impl StandIn {
     fn obey(&mut self, order: Order) -> Result<()> {
         match order {
             Order::Open { term, program, .. } => {
-                let pretended = self.fleet.open(term.query, &program)?;
-                let (manifests, precedence) = Default::default();
-                self.queries.insert(term.query, OpenQuery { pretended, manifests, precedence });
+                let (pretended, manifests) =
+                    (self.fleet.open(term.query, &program)?, HashMap::new());
+                self.queries.insert(term.query, OpenQuery { pretended, manifests });
             }
             Order::Seal { query, manifest, .. } => {
                 if let Some(query) = self.queries.get_mut(&query) {
@@ -129,9 +120,6 @@ impl StandIn {
                 self.queries.remove(&query);
                 self.cancel(|key| key.0 == query);
             }
-            Order::Due(ranks) => ranks.into_iter().for_each(|(query, due)| {
-                self.queries.entry(query).and_modify(|it| it.precedence.revise(due));
-            }),
             Order::Pace(pace) => self.pace = pace,
             _ => {}
         }
@@ -139,9 +127,8 @@ impl StandIn {
     }
 
     fn take(&mut self, task: &Task) -> Result<()> {
-        let OpenQuery { pretended, manifests, precedence } =
-            self.queries.get_mut(&task.query).context("a task of no query")?;
-        *precedence = Precedence::new(task.due, task.expected);
+        let OpenQuery { pretended, manifests } =
+            self.queries.get(&task.query).context("a task of no query")?;
         let mut finished = match pretended.pretend(task, manifests)? {
             Ok(finished) => finished,
             Err(failure) => {
@@ -169,11 +156,10 @@ impl StandIn {
         let attempt = PretendedAttempt {
             stage: task.stage,
             steps: StepPositions::of(&task.fragment).start + 1,
-            had: if takes < SHORT_TASK { takes } else { Duration::ZERO },
-            has_slot: false,
-            told: Duration::ZERO,
+            began: (takes < SHORT_TASK).then(|| Instant::now() - SHORT_TASK),
             finished,
             takes,
+            due: task.due,
             rows_scanned,
             rows_local,
         };
@@ -193,21 +179,15 @@ impl StandIn {
 
     fn end_and_begin_attempts(&mut self) {
         let (now, totals) = (Instant::now(), &self.fleet.totals);
-        let passed = now - std::mem::replace(&mut self.looked_at, now);
-        for ((query, _), it) in self.attempts.iter_mut().filter(|it| it.1.has_slot) {
-            it.had = it.takes.min(it.had + passed);
-            let slots = self.hello.slots;
-            self.queries.entry(*query).and_modify(|it| it.precedence.charge(passed, slots));
-        }
-        let ended = self.attempts.extract_if(.., |_, it| it.had == it.takes);
-        for ((query, attempt), mut ended) in ended {
+        let ended = self.attempts.extract_if(.., |_, it| it.end().is_some_and(|end| end <= now));
+        for ((query, attempt), ended) in ended {
             let busy = ended.finished.counts.busy;
             totals.tasks.fetch_add(1, Relaxed);
             totals.busy_microseconds.fetch_add(busy.as_micros() as u64, Relaxed);
             totals.rows_scanned.fetch_add(ended.rows_scanned, Relaxed);
             totals.rows_local.fetch_add(ended.rows_local, Relaxed);
             let usage =
-                Box::new(Usage { attempts: vec![ended.usage(attempt)], ..Usage::default() });
+                Box::new(Usage { attempts: vec![ended.usage(attempt, busy)], ..Usage::default() });
             let _ = self.reports.send(Report::Ended {
                 query,
                 attempt,
@@ -215,10 +195,14 @@ impl StandIn {
                 usage,
             });
         }
-        // As on a real worker, a query that is due sooner takes the slots of the others at once.
-        let mut line = Vec::from_iter(&mut self.attempts);
-        line.sort_by_cached_key(|(key, _)| self.queries.get(&key.0).map(|it| it.precedence.rank()));
-        (0..).zip(line).for_each(|(place, (_, it))| it.has_slot = place < self.hello.slots);
+        let running = self.attempts.values().filter(|it| it.began.is_some()).count();
+        let mut waiting =
+            Vec::from_iter(self.attempts.values_mut().filter(|it| it.began.is_none()));
+        waiting.sort_by_key(|it| it.due);
+        waiting
+            .into_iter()
+            .take((self.hello.slots as usize).saturating_sub(running))
+            .for_each(|it| it.began = Some(now));
     }
 
     fn beat(&mut self) {
@@ -227,11 +211,16 @@ impl StandIn {
             self.usage_told = Instant::now();
         }
         let (mut running, mut usage) = (Vec::new(), BTreeMap::<_, Usage>::new());
-        let begun = self.attempts.iter_mut().filter(|it| it.1.has_slot || !it.1.had.is_zero());
-        for (&(query, id), attempt) in begun {
-            running.push((query, id, part_of(&attempt.finished.counts, attempt.share_done())));
+        for (&(query, id), attempt) in &self.attempts {
+            let Some(began) = attempt.began else { continue };
+            let all = &attempt.finished.counts;
+            running.push((
+                query,
+                id,
+                part_of(all, began.elapsed().div_duration_f64(attempt.takes)),
+            ));
             if tells_usage {
-                usage.entry(query).or_default().attempts.push(attempt.usage(id));
+                usage.entry(query).or_default().attempts.push(attempt.usage(id, Duration::ZERO));
             }
         }
         let heartbeat =
