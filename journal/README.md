@@ -115,6 +115,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Where does a late holder's work go?](work-stays-with-its-holders.md) | To the holders of its second copies, along chains. Not to readers. |
 | [Why did queries wait for a few workers?](tails-and-turns.md) | Slices with several second holders, a rank that workers lost, and races that found no place. Not for a turn. |
 | [How does a long query gain ground?](long-queries.md) | By short slices, copies made while it writes, and going first once it is well begun. |
+| [What makes the slowest 1% slow?](ranks-and-the-slowest-queries.md) | Mostly long queries that meet, which costs a perfect cluster a slowdown of 2 as well. Also prices that were never measured. |
 | [What do joins in place read from peers?](reads-from-peers.md) | A hot key's pages, again and again. Now once for each worker. |
 | [Which plans hit a wall at full size?](walls-in-plans.md) | Those with a side that grows with the data, and passes the broadcast limit. |
 | [Which plans hold on a thousand workers?](plans-on-a-thousand-workers.md) | Those that price the network, and keep the order of rows. By a model. |
