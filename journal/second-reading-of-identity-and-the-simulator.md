@@ -38,9 +38,9 @@ The other changes are sound.
 | `ops64` and `ops72` with clones | One test, on a catalog in its place and on a standby. The system failed it, and [was mended](identity.md#what-a-third-tester-found). Clones with no original in sight remain the stated limit. |
 | `ops63` | It has PostgreSQL and its second live coordinator again. |
 | `s39` | It empties the disk again, as a second case. That one needs `RECOVER`, since a new replica takes a commit. |
-| `ops61`'s seed | Not found yet: none of 130,000 seeds writes a change off. The case on real nodes in `tests/bugs/test_histories.py` stands. |
+| `ops61`'s seed | Not found: none of over 200,000 seeds writes a change off. The case on real nodes in `tests/bugs/test_histories.py` stands. |
 | The simulation lacks the new refusals | It has refused replicas, the catalog's note of them, and the new id of a restored catalog. A rollback in place follows half of the acceptances that matter. |
-| The excuse "forced and on no quorum" | It checks that the history was forced, and later than the catalog. It also knows the refusal for a quorum that stayed behind, without which 3 of 100,000 further seeds were called stuck. |
+| The excuse "forced and on no quorum" | It checks that the history was forced, and later than the catalog. It also knows the refusal for a quorum that stayed behind, without which 3 of 100,000 further seeds were called stuck. Seeds 3,051,438 and 4,028,921 are still called so: their recovery ends without a proof. The first has taken the latest history, and the wider excuse had hidden it. Their cause is not known. |
 | The mutation of `gives_up_by_id` | With ids on, no seed reaches that rule. So the run without ids must now take no change, and the one without both must. |
 | `3342da25` | Both bounds are as they were, and hold. |
 | `c3c1b6af` | The search now wants a client that is refused another request's epoch. A pinned seed loses its case with each change of the scheduler. |
