@@ -39,11 +39,27 @@ pub struct Pace {
     pub beat: Duration,
     /// How long to wait for another node that says nothing.
     pub patience: Duration,
+    /// About how many running attempts one heartbeat may tell of. More take turns.
+    pub attempts_a_beat: usize,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { beat: Duration::from_millis(50), patience: Duration::from_secs(2) }
+        let (beat, patience) = (Duration::from_millis(50), Duration::from_secs(2));
+        Self { beat, patience, attempts_a_beat: 96 }
+    }
+}
+
+impl Pace {
+    /// Whether the heartbeat with this `number` tells of `attempt`, which is one of so many `running`.
+    pub fn tells_of(&self, number: u64, attempt: AttemptId, running: usize) -> bool {
+        let turns = running.div_ceil(self.attempts_a_beat.max(1)).max(1) as u64;
+        (number + u64::from(attempt.0)).is_multiple_of(turns)
+    }
+
+    /// Whether so many `running` attempts take turns. Each turn then also has the attempt's usage.
+    pub fn has_turns_for(&self, running: usize) -> bool {
+        running > self.attempts_a_beat
     }
 }
 
@@ -248,6 +264,7 @@ pub struct Heartbeat {
     /// The process's peak resident memory.
     pub memory_peak: Bytes,
     pub memory_resident: Bytes,
+    /// Those whose [turn](Pace::tells_of) it is.
     pub running: Vec<(QueryId, AttemptId, Counts)>,
     /// How many attempts it runs for other coordinators.
     pub running_for_others: u32,

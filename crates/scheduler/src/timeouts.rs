@@ -13,7 +13,8 @@ const SHORTEST: Duration = Duration::from_millis(750);
 const FEWEST_BEATS: u32 = 6;
 /// A cluster of up to this size never waits for longer than [`SHORTEST`].
 const SMALL_CLUSTER: usize = 8;
-/// Beyond this many workers, each beats more slowly, so that the coordinator hears no more in all.
+/// Beyond this many workers, each beats more slowly, so that the coordinator hears no more in all. Up to
+/// there, each tells of fewer attempts at a time, so that it hears of no more however many slots they have.
 const WORKERS_AT_FULL_PACE: usize = 128;
 const SILENCE_FACTOR: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_secs(30);
@@ -45,9 +46,13 @@ impl SilenceTimeout {
 
 /// It changes only when the cluster doubles or halves, since every worker must be told.
 pub fn pace(workers: usize) -> Pace {
-    let Pace { beat, patience } = Pace::default();
-    let slower = (workers.next_power_of_two() / WORKERS_AT_FULL_PACE).max(1);
-    Pace { beat: beat * slower as u32, patience: patience + (bound(workers) - SHORTEST) }
+    let (usual, size) = (Pace::default(), workers.next_power_of_two());
+    Pace {
+        beat: usual.beat * (size / WORKERS_AT_FULL_PACE).max(1) as u32,
+        patience: usual.patience + (bound(workers) - SHORTEST),
+        attempts_a_beat: usual.attempts_a_beat * SMALL_CLUSTER
+            / size.clamp(SMALL_CLUSTER, WORKERS_AT_FULL_PACE),
+    }
 }
 
 fn bound(workers: usize) -> Duration {
@@ -56,6 +61,8 @@ fn bound(workers: usize) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use pivotwell_protocol::AttemptId;
+
     use super::*;
 
     const NOW: Duration = Duration::from_secs(1000);
@@ -70,6 +77,16 @@ mod tests {
     fn a_small_cluster_learns_no_longer_timeout_from_a_pause() {
         assert_eq!(after_a_pause(6).limit(NOW, 6), SHORTEST);
         assert_eq!(pace(6), Pace::default());
+    }
+
+    #[test]
+    fn in_a_large_cluster_each_attempt_has_its_turn_in_a_heartbeat() {
+        let turns = |workers, running: u32, id| {
+            let tells = |&beat: &u64| pace(workers).tells_of(beat, AttemptId(id), running as usize);
+            (0..60).filter(tells).count()
+        };
+        assert!((0..32).all(|id| [turns(4, 32, id), turns(240, 32, id)] == [60, 10]));
+        assert_eq!(turns(1000, 5, 7), 60);
     }
 
     #[test]

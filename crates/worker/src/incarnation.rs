@@ -70,7 +70,9 @@ struct Incarnation {
     queries: HashMap<QueryId, Query>,
     attempts: JoinSet<Outcome>,
     running: HashMap<task::Id, Running>,
+    pace: Pace,
     heartbeats: Interval,
+    beats: u64,
     pin: Option<Pin>,
     /// When this coordinator was last told of the worker's links.
     links_told: Option<Instant>,
@@ -122,7 +124,9 @@ impl Incarnation {
             queries,
             attempts,
             running,
+            pace: Pace::default(),
             heartbeats,
+            beats: 0,
             pin: None,
             links_told,
             usage_told: Instant::now(),
@@ -185,7 +189,7 @@ impl Incarnation {
             }
             Order::Await(holders) => self.node.peers.await_holders(holders),
             Order::Pace(pace) => {
-                self.heartbeats = heartbeats(pace);
+                (self.pace, self.heartbeats) = (pace, heartbeats(pace));
                 socket::set_patience(pace.patience);
                 if pace != Pace::default() {
                     crate::thread_priority::ask_for();
@@ -354,9 +358,10 @@ impl Incarnation {
         if self.reports.max_capacity() - self.reports.capacity() >= HEARTBEAT_BACKLOG {
             return Ok(());
         }
+        self.beats += 1;
         let usage = self.usage();
         let links = self.node.peers.link_news(&mut self.links_told);
-        let running = self.running.values().map(|it| (it.query, it.attempt, it.progress.counts()));
+        let running = self.in_turn().map(|it| (it.query, it.attempt, it.progress.counts()));
         let (memory_resident, memory_peak) = memory::resident_and_peak();
         let stalled = self.running.values().filter(|it| it.sandbox.has_stalled());
         let readers = self.queries.values().flat_map(|it| it.open.sources.stalled_readers());
@@ -381,13 +386,21 @@ impl Incarnation {
         }))
     }
 
+    /// The attempts that this heartbeat tells of.
+    fn in_turn(&self) -> impl Iterator<Item = &Running> {
+        let all = self.running.values();
+        all.filter(|it| self.pace.tells_of(self.beats, it.attempt, self.running.len()))
+    }
+
     /// A worker may serve a query's outputs long after its own last attempt, so each heartbeat has
     /// the traffic.
     fn usage(&mut self) -> Vec<(QueryId, Usage)> {
         let mut running = HashMap::<_, Vec<_>>::new();
-        if self.usage_told.elapsed() >= TIME_BETWEEN_USAGES {
+        if self.usage_told.elapsed() >= TIME_BETWEEN_USAGES
+            || self.pace.has_turns_for(self.running.len())
+        {
             self.usage_told = Instant::now();
-            self.running.values().for_each(|it| running.entry(it.query).or_default().push(it));
+            self.in_turn().for_each(|it| running.entry(it.query).or_default().push(it));
         }
         let all = self
             .queries

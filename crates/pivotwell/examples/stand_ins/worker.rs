@@ -48,6 +48,7 @@ struct StandIn {
     fleet: Arc<Fleet>,
     hello: Hello,
     pace: Pace,
+    beats: u64,
     reports: UnboundedSender<Report>,
     queries: HashMap<QueryId, OpenQuery>,
     usage_told: Instant,
@@ -68,9 +69,17 @@ pub async fn serve(
             false
         })
         .await?;
-    let (pace, queries, attempts) = Default::default();
-    let mut worker =
-        StandIn { fleet, hello, pace, reports, queries, usage_told: Instant::now(), attempts };
+    let (pace, beats, queries, attempts) = Default::default();
+    let mut worker = StandIn {
+        fleet,
+        hello,
+        pace,
+        beats,
+        reports,
+        queries,
+        usage_told: Instant::now(),
+        attempts,
+    };
     let mut next_beat = Instant::now();
     loop {
         let ends = worker.attempts.values().filter_map(PretendedAttempt::end);
@@ -206,12 +215,18 @@ impl StandIn {
     }
 
     fn beat(&mut self) {
-        let tells_usage = self.usage_told.elapsed() >= TIME_BETWEEN_USAGES;
+        self.beats += 1;
+        let count = self.attempts.len();
+        let tells_usage =
+            self.usage_told.elapsed() >= TIME_BETWEEN_USAGES || self.pace.has_turns_for(count);
         if tells_usage {
             self.usage_told = Instant::now();
         }
         let (mut running, mut usage) = (Vec::new(), BTreeMap::<_, Usage>::new());
         for (&(query, id), attempt) in &self.attempts {
+            if !self.pace.tells_of(self.beats, id, count) {
+                continue;
+            }
             let Some(began) = attempt.began else { continue };
             let all = &attempt.finished.counts;
             running.push((

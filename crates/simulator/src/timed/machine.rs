@@ -59,7 +59,7 @@ pub struct Machine {
     /// Until then it neither works nor answers.
     pub paused_until: Duration,
     slow_until: Duration,
-    beat: Duration,
+    pace: Pace,
     queries: BTreeMap<QueryId, Open>,
     attempts: Vec<Attempt>,
     cancelled: Vec<Attempt>,
@@ -159,14 +159,14 @@ impl Machine {
     pub fn new(id: u32, hardware: Hardware, random: &mut Random) -> Self {
         let is_sick = random.random_ratio(1, ONE_SICK_IN) && hardware.has_laggards;
         let health = if is_sick { 1.0 / 3.0 } else { 1.0 };
-        let (speed, beat) = (health * random.random_range(0.5..1.0), Pace::default().beat);
+        let (speed, pace) = (health * random.random_range(0.5..1.0), Pace::default());
         Self {
             id,
             hardware,
             disk: id,
             speed,
             serving_share: 1.0 - LEAST_FOR_COMPUTING,
-            beat,
+            pace,
             ..Self::default()
         }
     }
@@ -179,14 +179,14 @@ impl Machine {
     pub fn die(&mut self, id: u32) -> Option<Self> {
         self.paused_until = Duration::MAX;
         let Self { hardware, disk, speed, serving_share, .. } = *self;
-        let beat = Pace::default().beat;
+        let pace = Pace::default();
         self.is_replaced.then(|| Self {
             id,
             hardware,
             disk,
             speed,
             serving_share,
-            beat,
+            pace,
             ..Self::default()
         })
     }
@@ -223,7 +223,7 @@ impl Machine {
             Order::Due(ranks) => ranks.into_iter().for_each(|(query, due)| {
                 self.queries.entry(query).and_modify(|open| open.precedence.revise(due));
             }),
-            Order::Pace(pace) => self.beat = pace.beat,
+            Order::Pace(pace) => self.pace = pace,
             _ => {}
         }
     }
@@ -372,7 +372,7 @@ impl Machine {
             };
             send(Report::Ended { query, attempt, outcome, usage });
         }
-        let since_beat = (now.as_millis() + u128::from(self.id)) % self.beat.as_millis();
+        let since_beat = (now.as_millis() + u128::from(self.id)) % self.pace.beat.as_millis();
         if since_beat < self.hardware.step.as_millis() {
             self.peers.forget_old(now);
             let is_weary = |it: &&Attempt| {
@@ -383,17 +383,26 @@ impl Machine {
             weary.into_iter().for_each(|id| self.give_up(id));
             let mut send =
                 |report| events.push(Event::Reported { worker: WorkerId(self.id), report });
-            send(Report::Heartbeat(Self::heartbeat(&mut self.attempts, &mut self.traffic, now)));
+            send(Report::Heartbeat(Self::heartbeat(
+                &mut self.attempts,
+                &mut self.traffic,
+                self.pace,
+                now,
+            )));
         }
     }
 
     fn heartbeat(
         attempts: &mut [Attempt],
         traffic: &mut BTreeMap<QueryId, TrafficUsage>,
+        pace: Pace,
         now: Duration,
     ) -> Heartbeat {
+        let (number, running) = ((now.as_millis() / pace.beat.as_millis()) as u64, attempts.len());
+        let is_in_turn = |it: &Attempt| pace.tells_of(number, it.id.1, running);
         let due = attempts
             .iter_mut()
+            .filter(|it| is_in_turn(it))
             .filter(|it| it.finished.counts.busy >= it.reported + TIME_BETWEEN_USAGES);
         let mut usage: Vec<_> = due.map(|it| (it.id.0, it.slot_time())).collect();
         let stalled = attempts.iter().filter(|it| it.done >= it.fetched()).filter_map(|it| {
@@ -406,7 +415,11 @@ impl Machine {
             .map(|(query, traffic)| (query, Usage { traffic, ..Usage::default() }));
         usage.extend(traffic);
         Heartbeat {
-            running: attempts.iter().map(|it| (it.id.0, it.id.1, it.counts())).collect(),
+            running: attempts
+                .iter()
+                .filter(|it| is_in_turn(it))
+                .map(|it| (it.id.0, it.id.1, it.counts()))
+                .collect(),
             stalled_readers: stalled.collect(),
             usage,
             ..Heartbeat::default()
