@@ -53,7 +53,7 @@ use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
 pub use eviction::{SpoolUse, start_eviction};
-pub use file_locations::FileDirectory;
+pub use file_locations::{FileDirectory, FurtherHolders};
 pub use ordering::Ordering;
 use origin::Origin;
 pub use origin::stored_tables_of;

@@ -83,15 +83,17 @@ impl StageScan {
         &self,
         positions: impl Iterator<Item = Range<u64>>,
     ) -> impl Iterator<Item = FileRows> {
-        self.table.files().pieces(positions).map(|piece| file_rows(&self.table, piece))
+        self.table.files().pieces(positions).map(file_rows(&self.table))
     }
 }
 
-/// A piece of `table` as a worker is told of it, with its file's present holders.
-pub(crate) fn file_rows(table: &TableSnapshot, piece: FilePiece<'_>) -> FileRows {
-    let FilePiece { entry, file_position, positions } = piece;
-    let rows = positions.start - file_position..positions.end - file_position;
-    FileRows { file: table.file_of(entry), rows, file_position }
+/// Gives pieces of `table` as a worker is told of them, with their files' present holders.
+pub(crate) fn file_rows(table: &TableSnapshot) -> impl FnMut(FilePiece<'_>) -> FileRows {
+    let mut name = table.namer();
+    move |FilePiece { entry, file_position, positions }| {
+        let rows = positions.start - file_position..positions.end - file_position;
+        FileRows { file: name(entry), rows, file_position }
+    }
 }
 
 impl Stage {

@@ -467,7 +467,10 @@ impl FileId {
 
     /// How messages name the file. On a disk it has the same name, without the table's.
     pub fn location(self, table: &str) -> String {
-        format!("{table}/{self}.parquet")
+        // A large cluster names a million files a second, and `format!` would grow the string three times.
+        let mut location = String::with_capacity(table.len() + 64);
+        let _ = fmt::Write::write_fmt(&mut location, format_args!("{table}/{self}.parquet"));
+        location
     }
 }
 

@@ -313,11 +313,12 @@ fn disks_of(
     let (mut all_rows, mut held) = (0, BTreeMap::<DiskId, (u64, usize)>::new());
     // Finding a file's holders is most of the cost, and files of one home have the same.
     let home = |piece: &FilePiece<'_>| Some(piece.entry.record.home).filter(|it| it.0 != 0);
+    let mut name = scan.table.namer();
     for alike in pieces.chunk_by(|a, b| home(a).is_some() && home(a) == home(b)) {
         let rows: u64 = alike.iter().map(|it| it.positions.end - it.positions.start).sum();
         all_rows += rows;
         for (choice, holder) in
-            scan.table.file_of(alike[0].entry).stored.iter().flat_map(|it| &it.holders).enumerate()
+            name(alike[0].entry).stored.iter().flat_map(|it| &it.holders).enumerate()
         {
             held.entry(holder.disk).or_insert((0, choice)).0 += rows;
         }

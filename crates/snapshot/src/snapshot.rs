@@ -40,9 +40,9 @@ pub enum SnapshotName {
 /// Completes the entries of [`FileSource::Stored`](crate::FileSource::Stored). A snapshot holds it
 /// for as long as any query may read the files, so it can also serve as their pin.
 pub trait StoredTable: Send + Sync {
-    /// The file as a worker is told of it, with its present holders. It is called on the scheduling
-    /// thread, and must not wait. The planner hands the holders on and decides nothing by them.
-    fn file_of(&self, entry: &FileEntry) -> File;
+    /// Gives files as a worker is told of them, with the holders that they have now. It is called on the
+    /// scheduling thread, and must not wait. The planner hands the holders on and decides nothing by them.
+    fn namer(&self) -> Box<dyn FnMut(&FileEntry) -> File + '_>;
 }
 
 /// The id under which a snapshot's bounds have each column, by its present name and type.
@@ -141,17 +141,18 @@ impl TableSnapshot {
         Ok(())
     }
 
-    /// What a worker needs to read one of its files.
-    pub fn file_of(&self, entry: &FileEntry) -> Arc<File> {
-        let mut file = entry.listed().cloned().unwrap_or_else(|| {
-            Arc::new(
-                self.stored.as_ref().expect("stored files come with their table").file_of(entry),
-            )
-        });
-        if let Some(deleted) = &entry.deleted {
-            Arc::make_mut(&mut file).deleted = deleted.bitmap.clone();
+    /// Gives what a worker needs to read each of its files. It is for one task, since holders change.
+    pub fn namer(&self) -> impl FnMut(&FileEntry) -> Arc<File> {
+        let mut stored = self.stored.as_ref().map(|table| table.namer());
+        move |entry| {
+            let mut file = entry.listed().cloned().unwrap_or_else(|| {
+                Arc::new(stored.as_mut().expect("stored files come with their table")(entry))
+            });
+            if let Some(deleted) = &entry.deleted {
+                Arc::make_mut(&mut file).deleted = deleted.bitmap.clone();
+            }
+            file
         }
-        file
     }
 }
 
@@ -196,8 +197,8 @@ mod tests {
     struct NoHolders;
 
     impl StoredTable for NoHolders {
-        fn file_of(&self, _: &FileEntry) -> File {
-            File::default()
+        fn namer(&self) -> Box<dyn FnMut(&FileEntry) -> File + '_> {
+            Box::new(|_| File::default())
         }
     }
 

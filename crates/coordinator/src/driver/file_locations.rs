@@ -21,6 +21,9 @@ const LONG_GAP: Duration = Duration::from_secs(4);
 /// A task of a large load is told of so many disks beside its home.
 const DISKS_NEAR_A_HOME: usize = 64;
 
+/// Gives the disks that serve a copy of a file, and that it does not name.
+pub type FurtherHolders<'a> = Box<dyn Fn(&Stored) -> Vec<Arc<Holder>> + 'a>;
+
 /// What knows the disks and the manifests.
 pub trait FileDirectory: Send + Sync {
     /// Asks the disks. A file of which nothing could be learned is left out.
@@ -29,8 +32,8 @@ pub trait FileDirectory: Send + Sync {
     /// The disks that may be given new copies now.
     fn writable(&self) -> Vec<Arc<Holder>>;
 
-    /// The disks that serve a copy of the file, and that it does not name. It must not wait.
-    fn further_holders(&self, file: &Stored) -> Vec<Arc<Holder>>;
+    /// For the files of one task. It must not wait.
+    fn further_holders(&self) -> FurtherHolders<'_>;
 
     /// Finds and pins the files of a snapshot that a journal names. It may wait for the catalog.
     fn attach(&self, snapshot: &mut TableSnapshot) -> Result<()>;
@@ -95,8 +98,9 @@ impl FileLocations {
             Piece::Blocks(_) => None,
         });
         let joined = task.build_files.iter_mut().flat_map(|it| &mut it.pieces).map(|it| &mut it.1);
+        let further_holders = directory.further_holders();
         for rows in scanned.chain(joined) {
-            if let Some(further) = rows.file.stored.as_ref().map(|it| directory.further_holders(it))
+            if let Some(further) = rows.file.stored.as_ref().map(&further_holders)
                 && !further.is_empty()
                 && let Some(stored) = &mut Arc::make_mut(&mut rows.file).stored
             {

@@ -52,7 +52,7 @@ impl Storage {
     /// The caller must [keep the files](Self::keep_all_files).
     pub async fn back_up(&self, files: &[(ExportedFile, String)]) -> Result<()> {
         let holders = |at: usize, round: usize, _: &[Arc<Holder>]| {
-            let mut holders = self.listed_holders(files[at].0.id);
+            let mut holders = self.listed_holders()(files[at].0.id);
             holders.retain(|it| self.0.disk_registry.borrow().serves(it.disk));
             // The holder that failed may have a damaged copy, and must not always be the first to try.
             match round {

@@ -22,7 +22,7 @@ use pivotwell_sql::tables::{FileCounts, StoredFiles};
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, Member};
-use crate::driver::FileDirectory;
+use crate::driver::{FileDirectory, FurtherHolders};
 
 const FOR_ANY_DISK: Duration = Duration::from_secs(45);
 
@@ -43,9 +43,11 @@ struct Pin {
 }
 
 impl StoredTable for Pin {
-    fn file_of(&self, entry: &FileEntry) -> File {
-        let holders = entry.stored_id().map(|id| self.storage.listed_holders(id));
-        file_of(&self.table_name, entry, holders.unwrap_or_default())
+    fn namer(&self) -> Box<dyn FnMut(&FileEntry) -> File + '_> {
+        let mut listed = self.storage.listed_holders();
+        Box::new(move |entry| {
+            file_of(&self.table_name, entry, entry.stored_id().map(&mut listed).unwrap_or_default())
+        })
     }
 }
 
@@ -58,13 +60,18 @@ impl FileDirectory for Storage {
         self.0.disk_registry.borrow().writable()
     }
 
-    fn further_holders(&self, file: &Stored) -> Vec<Arc<Holder>> {
-        let mut listed = self.listed_holders(file.id);
-        listed.retain(|holder| {
-            file.holders.iter().all(|known| known.disk != holder.disk)
-                && self.0.disk_registry.borrow().serves(holder.disk)
-        });
-        listed
+    fn further_holders(&self) -> FurtherHolders<'_> {
+        let manifests = self.0.catalog.manifest_store().last_read();
+        Box::new(move |file| {
+            let listed = manifests.files.get(file.id).map_or(&[][..], |it| it.holders());
+            let unknown =
+                listed.iter().filter(|&&disk| file.holders.iter().all(|it| it.disk != disk));
+            let serving = unknown.filter_map(|disk| {
+                let disk_registry = self.0.disk_registry.borrow();
+                Some(disk_registry.members.get(disk).filter(|it| it.serves())?.holder.clone())
+            });
+            serving.collect()
+        })
     }
 
     fn attach(&self, snapshot: &mut TableSnapshot) -> Result<()> {
@@ -327,14 +334,21 @@ impl Storage {
         commits.map(|file| (file.table, file.entry.added)).collect()
     }
 
-    /// As the catalog was last read, those that serve first.
-    pub(super) fn listed_holders(&self, id: FileId) -> Vec<Arc<Holder>> {
+    /// Gives those of each file as the catalog was last read, those that serve first. A task names hundreds
+    /// of files, most of which lie where the one before does.
+    pub(super) fn listed_holders(&self) -> impl FnMut(FileId) -> Vec<Arc<Holder>> {
         let manifests = self.0.catalog.manifest_store().last_read();
-        let Some(file) = manifests.files.get(id) else { return Vec::new() };
-        let disk_registry = self.0.disk_registry.borrow();
-        let mut holders = holders_of(file.holders(), &manifests, &disk_registry);
-        holders.sort_by_key(|holder| !disk_registry.serves(holder.disk));
-        holders
+        let (mut disks, mut holders) = (Vec::new(), Vec::new());
+        move |id| {
+            let Some(file) = manifests.files.get(id) else { return Vec::new() };
+            if disks != file.holders() {
+                let disk_registry = self.0.disk_registry.borrow();
+                file.holders().clone_into(&mut disks);
+                holders = holders_of(&disks, &manifests, &disk_registry);
+                holders.sort_by_key(|holder| !disk_registry.serves(holder.disk));
+            }
+            holders.clone()
+        }
     }
 }
 

@@ -7,6 +7,8 @@
 //! Each line on its standard input sets the pace: the thousandths of its time for which a task waits.
 //! It answers with its totals as JSON, and exits when that input ends.
 
+#[path = "../../src/allocator.rs"]
+mod allocator;
 mod disk;
 mod fleet;
 mod flow;

@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pivotwell_protocol::{BuildFiles, ColumnId, FieldId, JoinId, Side, Span, Step};
-use pivotwell_snapshot::{ColumnBounds, FileTree, Positions, Wanted, at_most_spans, room_of};
+use pivotwell_snapshot::{
+    ColumnBounds, FilePiece, FileTree, Positions, Wanted, at_most_spans, room_of,
+};
 
 use super::{ScanColumn, passed_on};
 use crate::estimates::Estimates;
@@ -21,6 +23,8 @@ use crate::table_rows::{LONGEST_ORDER, order_bytes};
 /// A search of the build table gives up at a level of its tree that has more candidates, and keeps
 /// them all. They are then too many for one task anyway.
 const MOST_TESTS: usize = 65_536;
+/// If a table's filters rule nothing out in so many of a slice's files, its others are not tested.
+const FILES_SAMPLED: usize = 8;
 /// Each span of keys takes a search. The narrowest gaps between more are closed.
 const MOST_SPANS: usize = 64;
 /// A section is out of order if it spans so many times the keys of a narrow section of its table.
@@ -74,6 +78,26 @@ impl BuildTable {
     /// Whether a slice reads only as much of it as its own keys span.
     pub fn follows_the_slice(&self) -> bool {
         self.probe_key.is_some()
+    }
+
+    /// Those whose bounds allow one of the `keys`, without most of those that its own filters rule out.
+    fn rows_with(&self, keys: &[Span]) -> Positions {
+        let (files, all) = (self.scan.rows.files(), self.scan.rows.positions());
+        let with = |wanted| positions_with_keys(files, all, wanted, self.key, keys, MOST_TESTS);
+        let any = Wanted::default();
+        let near = with(&any);
+        if self.wanted == any {
+            return near;
+        }
+        let pieces = Vec::from_iter(files.pieces(near.ranges()).take(MOST_TESTS));
+        let is_kept = |piece: &FilePiece<'_>| {
+            let shape = &piece.entry.record.shape;
+            shape.matching_rows(&self.wanted).next() == Some(0..shape.rows().0)
+        };
+        let is_futile = pieces.len() >= 4 * FILES_SAMPLED
+            && pieces.len() < MOST_TESTS
+            && pieces.iter().step_by(pieces.len() / FILES_SAMPLED).all(is_kept);
+        if is_futile { near } else { with(&self.wanted) }
     }
 
     /// These `positions` among the probe table's `files`, in the order of their keys.
@@ -204,9 +228,7 @@ impl BuildTables {
                 ),
                 _ => vec![Span::ALL],
             };
-            let (files, all) = (rows.files(), rows.positions());
-            let mut met =
-                positions_with_keys(files, all, &table.wanted, table.key, &keys, MOST_TESTS);
+            let (files, mut met) = (rows.files(), table.rows_with(&keys));
             let room = files
                 .pieces(met.ranges())
                 .try_fold(LONGEST_ORDER, |room, piece| room.checked_sub(order_bytes(piece.entry)));
@@ -215,9 +237,10 @@ impl BuildTables {
             if (room.is_none() || is_hot) && !is_refused {
                 (keys, met) = Default::default();
             }
+            let mut name = file_rows(rows.table());
             let pieces = files.pieces(met.ranges()).map(|piece| {
                 let keys = piece.entry.record.shape.bounds().get(table.key).values;
-                (keys, file_rows(rows.table(), piece))
+                (keys, name(piece))
             });
             let hot_keys = match (table.probe_key, scan) {
                 (Some(KeyOrigin::Scanned(field)), Some(scan)) => {
