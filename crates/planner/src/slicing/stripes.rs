@@ -20,6 +20,9 @@ const FEWEST_STRIPE_ROWS_ON_MANY: u64 = 32_768;
 const SMALL_CLUSTER: usize = 64;
 /// All stripes are cut at once, which must not hold up other queries.
 const MOST_SLICES: usize = 1 << 16;
+/// A load that would have more makes larger files, by up to this factor. Each slot still writes a few.
+const MOST_ENLARGING: usize = 16;
+const FEWEST_WAVES: usize = 4;
 
 impl Slicer<'_> {
     /// About `count` slices or more, if `scan` is a load that is worth striping.
@@ -32,7 +35,10 @@ impl Slicer<'_> {
         let workers = self.costs.capacity.workers as usize;
         let laps = Stripe::MOST_LAPS / if workers > SMALL_CLUSTER { 1 } else { 2 };
         let (stripes, rows) = (workers.max(1) * usize::from(laps), scan.rows.len());
-        let count = count.next_multiple_of(stripes);
+        let most = MOST_SLICES / stripes * stripes;
+        let may_enlarge =
+            count <= MOST_ENLARGING * most && FEWEST_WAVES * self.costs.slots() <= most;
+        let count = if may_enlarge { count.min(most) } else { count }.next_multiple_of(stripes);
         let fewest =
             if workers < MANY_WORKERS { FEWEST_STRIPE_ROWS } else { FEWEST_STRIPE_ROWS_ON_MANY };
         let is_worthwhile = self.filing() == Some(Filing::Stored)
