@@ -56,5 +56,6 @@ pub use in_place::BuildTables;
 pub use planner::{Command, Planner};
 pub use profile::Versions;
 pub use relay::{Bypass, Homes, Routing, Tie};
+pub use slicing::STRETCH_TO_ONE_WAVE;
 pub use stage::{PlannedSlice, Stage, StageScan};
 pub use work_left::{Cause, StageWork, WorkLeft};

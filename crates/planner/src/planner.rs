@@ -354,6 +354,7 @@ impl Planner {
     /// which has no slices if bounds have ruled out all the files that one event may test. They are
     /// to be up to `stretch` times as long as usual.
     pub fn cut_more(&mut self, id: StageId, stretch: f32) -> Vec<Command> {
+        let stretch = self.chaos.as_ref().and_then(|chaos| chaos.stretch(id)).unwrap_or(stretch);
         self.extend(id, |cutter| {
             cutter.sizing.stretch = stretch.into();
             cutter.cut(usize::MAX)

@@ -21,7 +21,8 @@ use pivotwell_protocol::{
 use pivotwell_snapshot::Positions;
 
 pub use self::cutter::{CutLimits, Cutter};
-use self::sizing::Sizing;
+pub use self::sizing::STRETCH_TO_ONE_WAVE;
+use self::sizing::{Sizing, shortest_in_a_crowd};
 use crate::cost::{self, Costs, LARGEST_TASK, SMALLEST_TASK};
 use crate::estimates::Estimates;
 use crate::pipeline::{Cut, Pipeline};
@@ -181,7 +182,20 @@ impl Slicer<'_> {
         let long = (work / task.end).min((certain / task.end).max(guessed as f64));
         let count = ((work / task.start) as usize).min((slots * waves).max(long as usize));
         let at_least = self.at_least.max(self.fewest_pages(self.pipeline.input_rows));
-        count.min(self.costs.widest(work)).max(at_least).min(self.at_most).max(1)
+        let most = self.costs.widest(work).min(self.most_in_a_crowd(work / 1e9));
+        count.min(most).max(at_least).min(self.at_most).max(1)
+    }
+
+    /// How many slices so many `seconds` of work may have beside the other queries. The estimate may be far
+    /// too low, so each worker still gets one. Pages and files go by their sizes.
+    fn most_in_a_crowd(&self, seconds: f64) -> usize {
+        let shortest = shortest_in_a_crowd(seconds, self.costs.capacity);
+        match shortest > 0.0 && self.fragment.sink.layout != Layout::Result {
+            true => {
+                ((seconds / shortest) as usize).max(self.costs.capacity.workers as usize).max(1)
+            }
+            false => usize::MAX,
+        }
     }
 
     /// How many slices an answer from so many input `rows` needs for its size. Fan-out is left out, since

@@ -175,6 +175,20 @@ impl Shares {
         self.accounts.get(&query).is_some_and(|it| !it.need.wanted.is_zero())
     }
 
+    pub fn wanted(&self, query: QueryId) -> Duration {
+        self.accounts.get(&query).map_or(Duration::ZERO, |it| it.need.wanted)
+    }
+
+    /// How many queries like this one the open ones amount to, itself included. A longer one counts once.
+    pub fn equals_of(&self, query: QueryId) -> f64 {
+        let own = self.wanted(query).max(Duration::from_nanos(1));
+        self.accounts
+            .values()
+            .map(|it| it.need.wanted.min(own))
+            .sum::<Duration>()
+            .div_duration_f64(own)
+    }
+
     /// The query's part of the division, where the only query of a user of weight 1 has 1.
     pub fn part_of(&self, query: QueryId) -> f64 {
         let Some(user) = self.user(query).map(|user| &self.users[user]) else { return 1.0 };

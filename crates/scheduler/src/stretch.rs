@@ -2,14 +2,16 @@
 //!
 //! Short slices let a stage end evenly, so a few queries may start as many as they like. Among many, the
 //! others use the slots that a stage leaves free. There, slices are cut longer for as long as attempts
-//! begin faster than the thread handles with ease. See journal/a-scheduling-thread-with-room.md.
+//! begin faster than the thread handles with ease. If a slice for each slot is still too many, a stage is cut
+//! for only some of each worker's slots. See journal/a-scheduling-thread-with-room.md.
 
 use std::time::Duration;
+
+use pivotwell_planner::STRETCH_TO_ONE_WAVE;
 
 const MANY_QUERIES: usize = 8;
 /// So many attempts a second keep the thread about a third full.
 const EASY_RATE: f64 = 4_000.0;
-const MOST: f64 = 16.0;
 /// In this many seconds the factor changes by as much as the rate is off, which counts up to these bounds.
 /// Slices are cut a few waves ahead, so a quicker answer would overshoot.
 const TIME_TO_ANSWER: f64 = 1.0;
@@ -28,12 +30,18 @@ impl Stretch {
         self.logarithm.exp() as f32
     }
 
-    pub fn review(&mut self, attempts: u64, queries: usize, now: Duration) {
+    /// The same for a query that has so many `equals`. It leaves no more slots free than those can fill.
+    pub fn factor_among(&self, equals: f64) -> f32 {
+        self.factor().min((STRETCH_TO_ONE_WAVE * equals.max(1.0)) as f32)
+    }
+
+    pub fn review(&mut self, attempts: u64, queries: usize, slots_a_worker: f64, now: Duration) {
         let (then, before) = std::mem::replace(&mut self.last, (now, attempts));
         let seconds = now.saturating_sub(then).as_secs_f64().clamp(1e-3, TIME_TO_ANSWER);
         let off = ((attempts - before) as f64 / seconds / EASY_RATE).clamp(MOST_OFF.0, MOST_OFF.1);
         let changed = self.logarithm + off.ln() * seconds / TIME_TO_ANSWER;
-        self.logarithm = if queries < MANY_QUERIES { 0.0 } else { changed.clamp(0.0, MOST.ln()) };
+        let most = (STRETCH_TO_ONE_WAVE * slots_a_worker.max(1.0)).ln();
+        self.logarithm = if queries < MANY_QUERIES { 0.0 } else { changed.clamp(0.0, most) };
     }
 }
 
@@ -46,9 +54,17 @@ mod tests {
         let (mut stretch, mut attempts) = (Stretch::default(), 0.0);
         for tick in 1..=400 {
             attempts += rate / f64::from(stretch.factor()) / 20.0;
-            stretch.review(attempts as u64, queries, Duration::from_millis(50 * tick));
+            stretch.review(attempts as u64, queries, 1.0, Duration::from_millis(50 * tick));
         }
         rate / f64::from(stretch.factor())
+    }
+
+    #[test]
+    fn a_stage_leaves_no_more_slots_free_than_its_equals_can_fill() {
+        let mut stretch = Stretch::default();
+        (1..=20).for_each(|at| stretch.review(at * 100_000, 32, 32.0, Duration::from_secs(at)));
+        let factors = [1.0, 4.0, 200.0].map(|equals| stretch.factor_among(equals).round());
+        assert_eq!(factors, [16.0, 64.0, 512.0]);
     }
 
     #[test]

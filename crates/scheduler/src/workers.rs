@@ -723,7 +723,8 @@ impl Workers {
 
     /// To be called at each tick, with the number of `queries` that run or wait.
     pub fn review_stretch(&mut self, queries: usize, now: Duration) {
-        self.stretch.review(self.tasks_sent, queries, now);
+        let slots_a_worker = f64::from(self.slots) / self.by_load.len().max(1) as f64;
+        self.stretch.review(self.tasks_sent, queries, slots_a_worker, now);
     }
 
     pub fn end_rests(&mut self, now: Duration) {

@@ -57,6 +57,7 @@ enum Question {
     Bypasses,
     CutsInRanges,
     Reduces,
+    Stretches,
 }
 
 impl Chaos {
@@ -146,6 +147,11 @@ impl Chaos {
     pub fn cut_limits(&self, stage: StageId) -> Option<CutLimits> {
         self.draws(Question::CutsOnDemand, stage.0, 0.5)
             .then_some(CutLimits { files: 2, slices: 2 })
+    }
+
+    /// Perhaps has a scan cut as in a crowd that has the scheduler short of time.
+    pub fn stretch(&self, stage: StageId) -> Option<f32> {
+        self.draws(Question::Stretches, stage.0, 0.15).then_some([2.0, 64.0][stage.index() % 2])
     }
 
     /// Whether a scan is sampled again through its runtime filters, however short it is.

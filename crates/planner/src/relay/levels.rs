@@ -21,6 +21,8 @@ const MOST_PACKS: usize = 4;
 const SMALLEST_PACK: f64 = 64.0 * BYTES_OF_A_CALL;
 /// A parcel is divided among a worker's slots down to the first size, and for one slot from the second.
 const BYTES_OF_A_RELAY: Range<f64> = 4.0 * BYTES_OF_A_CALL..64.0 * BYTES_OF_A_CALL;
+/// Among twice as many queries, it is divided among half of the slots. The others keep the link full.
+const QUERIES_WITH_ALL_SLOTS: u32 = 4;
 /// A relay with fewer replies on their way would leave its link idle.
 const FEWEST_HOLDERS: usize = 8;
 /// Each slice of a parcel names all of its selections, of which there are many between hot buckets.
@@ -151,7 +153,8 @@ impl Levels<'_> {
             Cell { load, place }
         };
         let whole = cell(sources.clone());
-        let slots = costs.slots() / costs.capacity.workers.max(1) as usize;
+        let crowd = (costs.capacity.queries / QUERIES_WITH_ALL_SLOTS).max(1) as usize;
+        let slots = (costs.slots() / costs.capacity.workers.max(1) as usize).div_ceil(crowd);
         let by_size = |size: f64| (whole.load.bytes / size) as usize;
         let count = by_size(BYTES_OF_A_RELAY.end).min(sources.len() / FEWEST_HOLDERS);
         let count = count.max(by_size(BYTES_OF_A_RELAY.start).min(slots));

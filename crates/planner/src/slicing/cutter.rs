@@ -31,6 +31,14 @@ const SMALL_HOME: f64 = 0.125;
 /// A window has at most so many slices for each group of homes that the last one met. In a large load
 /// each disk has long runs of rows, and a longer window would only give the same few disks more slices.
 const SLICES_A_GROUP: usize = 4;
+/// In a wide window, files of one home that follow each other are one unit up to this share of a slice.
+const SMALL_UNIT: f64 = 0.125;
+/// Such a slice has at most so many runs of rows if it is joined in place, since each needs a span of keys.
+const MOST_RUNS: f64 = 48.0;
+/// Once so many files in a row have had all their rows kept, a wide window tests the bounds of one in so many.
+/// Workers test them anyway.
+const FUTILE_TESTS: usize = 1024;
+const TESTED_ONE_IN: usize = 16;
 /// Its multiples, modulo one, fall evenly between 0 and 1.
 const GOLDEN_SHARE: f64 = 0.618_033_988_749_895;
 
@@ -82,6 +90,8 @@ pub struct Cutter {
     rows_tested: f64,
     rows_kept: f64,
     rows_handed_out: f64,
+    /// How many files have been kept whole since any row was ruled out.
+    kept_in_a_row: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -92,9 +102,11 @@ struct Window {
     units: BTreeMap<Option<u32>, Vec<Unit>>,
     unit_count: usize,
     is_by_homes: bool,
+    /// It has slices for the whole cluster, and the scheduling thread is short of time.
+    is_wide: bool,
 }
 
-/// Rows of one file that go into a slice together.
+/// Neighbouring rows of one home that go into a slice together.
 #[derive(Clone, Debug)]
 struct Unit {
     positions: Range<u64>,
@@ -142,6 +154,7 @@ impl Cutter {
             rows_tested: 0.0,
             rows_kept: 0.0,
             rows_handed_out: 0.0,
+            kept_in_a_row: 0,
         };
         cutter.add_run(1, others);
         cutter.release_strays();
@@ -298,7 +311,8 @@ impl Cutter {
         self.windows += 1;
         let is_one_slice = self.limits.is_none() && untested.len() as f64 <= rows_a_slice;
         let is_by_homes = !is_sample && !is_one_slice && self.together != Together::Neighbours;
-        Some(Window { untested, rows_a_slice, units: BTreeMap::new(), unit_count: 0, is_by_homes })
+        let ((units, unit_count), is_wide) = (Default::default(), self.sizing.has_wide_windows());
+        Some(Window { untested, rows_a_slice, units, unit_count, is_by_homes, is_wide })
     }
 
     /// The bounds of about `length` rows of `run` after the first `skip`. They hold at least one row,
@@ -333,10 +347,22 @@ impl Cutter {
         for piece in self.files.pieces(untested.ranges()).take(most) {
             let (mut next, first) = (piece.positions.start, piece.file_position);
             (tested, end) = (tested + 1, piece.positions.end);
-            self.rows_tested += (end - next) as f64;
+            let rows_in_piece = (end - next) as f64;
+            self.rows_tested += rows_in_piece;
+            self.kept_in_a_row += 1;
+            if window.is_wide
+                && self.kept_in_a_row > FUTILE_TESTS
+                && !self.kept_in_a_row.is_multiple_of(TESTED_ONE_IN)
+            {
+                self.rows_kept += rows_in_piece;
+                window.add(&piece, largest_whole);
+                continue;
+            }
+            let mut is_whole = false;
             for rows in piece.entry.record.shape.matching_rows(&self.wanted) {
                 let positions = next.max(first + rows.start)..end.min(first + rows.end);
                 if !positions.is_empty() {
+                    is_whole = positions == piece.positions;
                     extend_ranges(&mut self.skipped, next..positions.start);
                     self.rows_kept += (positions.end - positions.start) as f64;
                     next = positions.end;
@@ -344,6 +370,7 @@ impl Cutter {
                 }
             }
             extend_ranges(&mut self.skipped, next..end);
+            self.kept_in_a_row *= usize::from(is_whole);
         }
         window.untested = untested.within(end..u64::MAX).collect();
         tested
@@ -366,8 +393,14 @@ impl Cutter {
             let target = self.limits.map_or(window.rows_a_slice, |_| even);
             pack(units.into_iter().map(|unit| (unit.rows(), unit)), target)
         });
+        let has_few_runs = window.is_wide && self.together == Together::Keys;
+        let of_a_run = if has_few_runs { LONGEST_ORDER as f64 / MOST_RUNS } else { 0.0 };
         let short = packed.flat_map(|units| {
-            let weighed = units.into_iter().map(|unit| (unit.order_bytes.into(), unit.positions));
+            let mut end = None;
+            let weighed = units.into_iter().map(move |Unit { positions, order_bytes, .. }| {
+                let follows = end.replace(positions.end) == Some(positions.start);
+                (f64::from(order_bytes).max(if follows { 0.0 } else { of_a_run }), positions)
+            });
             pack(weighed, LONGEST_ORDER as f64)
         });
         let mut slices: Vec<_> = short.map(Positions::from_iter).collect();
@@ -395,6 +428,16 @@ impl Window {
         let units = self.units.entry(self.is_by_homes.then(|| record.home.group())).or_default();
         // Units that follow each other in a file are sent as one piece.
         let mut bytes = order_bytes(piece.entry) as u32;
+        if self.is_wide
+            && let Some(last) = units.last_mut()
+            && (last.home, last.positions.end) == (record.home, piece.positions.start)
+            && (piece.positions.end - last.positions.start) as f64 <= SMALL_UNIT * self.rows_a_slice
+            && f64::from(last.order_bytes) + f64::from(bytes) <= SMALL_UNIT * LONGEST_ORDER as f64
+        {
+            (last.positions.end, last.order_bytes) =
+                (piece.positions.end, last.order_bytes + bytes);
+            return;
+        }
         let mut add = |rows: Range<u64>| {
             let positions = first + rows.start..first + rows.end;
             units.push(Unit { positions, home: record.home, order_bytes: take(&mut bytes) });

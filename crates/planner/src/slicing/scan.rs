@@ -25,6 +25,8 @@ const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
 const SMALLEST_PART_OF_ROW_GROUP: f64 = 65_536.0;
 /// Opening so many takes a while, however few rows they have.
 const ROW_GROUPS_WORTH_A_SLICE: usize = 48;
+/// A task can be told of three times as many files of a table that it joins in place.
+const JOINED_FILES_A_SLICE: u64 = 1024;
 /// A scan within these is cut at once. It takes about a millisecond.
 const SMALL_SCAN: CutLimits = CutLimits { files: 1024, slices: 512 };
 /// Of a longer scan, each event cuts so much.
@@ -57,10 +59,11 @@ impl Slicer<'_> {
             false => {
                 let work = candidates.len() as f64 * self.pipeline.work / 1e9;
                 let shortest = shortest_in_a_crowd(work, self.costs.capacity);
-                // The estimate of the work may be far too low, so each worker still gets a slice.
-                let most = (work / shortest).max(f64::from(self.costs.capacity.workers));
-                let count = if shortest > 0.0 { count.min(most as usize).max(1) } else { count };
+                let count = count.min(self.most_in_a_crowd(work));
                 let sizing = Sizing::adaptive(rows(count), self.costs.slots());
+                let joined = self.pipeline.build_tables.iter().map(|it| it.scan.rows.files());
+                let most_files = joined.map(|it| it.summary().files).max().unwrap_or(0);
+                let sizing = sizing.no_fewer_than(most_files / JOINED_FILES_A_SLICE);
                 (count, sizing.no_shorter_than(shortest).of(candidates.len() as f64, work))
             }
         };

@@ -26,6 +26,10 @@ const LAST_WAVES: f64 = 2.0;
 const MOST_GROWTH: f64 = 32.0;
 const MOST_SHRINKING: f64 = 4.0;
 const STRETCH_OF_WIDE_WINDOWS: f64 = 2.0;
+/// Up to this stretch, each slot has a slice of a stage. At twice as much half of them do, and so on.
+pub const STRETCH_TO_ONE_WAVE: f64 = 16.0;
+/// Such a slice may take this many seconds, which is less than the scheduler would divide.
+const LONGEST_NARROWED_SLICE: f64 = 12.0;
 /// One event packs all of a window's slices.
 const WIDEST_WINDOW: usize = 1024;
 
@@ -37,9 +41,12 @@ pub struct Sizing {
     slots: Option<f64>,
     /// The seconds below which no slice shrinks.
     shortest: f64,
-    /// The factor that the scheduler last asked for, and the most rows that it may make a slice.
+    /// The factor that the scheduler last asked for.
     pub stretch: f64,
-    longest_rows: f64,
+    /// The rows of the whole scan and the seconds that they should take, if its slices can be stretched.
+    whole: Option<(f64, f64)>,
+    /// It is not narrowed to fewer slices.
+    fewest: f64,
     /// Of the committed slices.
     rows_read: f64,
     busy: Duration,
@@ -63,7 +70,8 @@ impl Sizing {
             slots: None,
             shortest: SHORTEST_SLICE,
             stretch: 1.0,
-            longest_rows: planned_rows,
+            whole: None,
+            fewest: 1.0,
             rows_read: 0.0,
             busy: Duration::ZERO,
         }
@@ -78,17 +86,25 @@ impl Sizing {
         Self { shortest: self.shortest.max(seconds), ..self }
     }
 
-    /// However far they are stretched, each slot has a slice of these `rows`, which should take `seconds`.
+    /// For a scan of so many `rows`, which should take so many `seconds`.
     #[must_use]
     pub fn of(self, rows: f64, seconds: f64) -> Self {
-        let fewest = self.slots.unwrap_or(rows).max(seconds / LONGEST_SLICE);
-        Self { longest_rows: rows / fewest, ..self }
+        Self { whole: Some((rows, seconds)), ..self }
+    }
+
+    #[must_use]
+    pub fn no_fewer_than(self, slices: u64) -> Self {
+        Self { fewest: slices as f64, ..self }
+    }
+
+    pub fn has_wide_windows(&self) -> bool {
+        self.slots.is_some() && self.stretch >= STRETCH_OF_WIDE_WINDOWS
     }
 
     /// For how many slices a window should have rows at least. Unless it goes round the whole ring, each
     /// disk has only a short run of rows in it, however long its slice may be.
     pub fn fewest_in_a_window(&self) -> usize {
-        let slots = self.slots.filter(|_| self.stretch >= STRETCH_OF_WIDE_WINDOWS);
+        let slots = self.slots.filter(|_| self.has_wide_windows());
         slots.map_or(1, |slots| (slots as usize).min(WIDEST_WINDOW))
     }
 
@@ -100,9 +116,13 @@ impl Sizing {
     /// The rows of each next slice, if `rows_left` have yet to be cut.
     pub fn rows(&self, rows_left: f64) -> f64 {
         let rows = self.unstretched_rows(rows_left);
+        let Some(((all_rows, seconds), slots)) = self.whole.zip(self.slots) else { return rows };
+        let narrowing = (self.stretch / STRETCH_TO_ONE_WAVE).max(1.0);
+        let longest = (LONGEST_SLICE * narrowing.sqrt()).min(LONGEST_NARROWED_SLICE);
         let busy = Some(self.busy.as_secs_f64()).filter(|&it| it > 0.0);
-        let in_time = busy.map_or(f64::MAX, |busy| LONGEST_SLICE * self.rows_read / busy);
-        (rows * self.stretch).min(self.longest_rows).min(in_time).max(rows)
+        let in_time = busy.map_or(f64::MAX, |busy| longest * self.rows_read / busy);
+        let fewest = (slots / narrowing).max(self.fewest.min(slots)).max(seconds / longest);
+        (rows * self.stretch).min(all_rows / fewest).min(in_time).max(rows)
     }
 
     fn unstretched_rows(&self, rows_left: f64) -> f64 {

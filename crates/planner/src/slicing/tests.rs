@@ -61,7 +61,7 @@ proptest! {
         (most_wanted, most_tests) in (0..12u128, 0..40usize),
         rows_a_slice in 1..150u32,
         limits in prop::option::weighted(0.8, (1..9usize, 1..9usize)),
-        strays in any::<u64>(),
+        (strays, stretch) in (any::<u64>(), prop::sample::select(&[1.0, 1.0, 4.0, 64.0])),
         together in prop::sample::select(&[Together::Homes, Together::Keys, Together::Neighbours]),
     ) {
         let all = with_strays(&table(&files), |file| strays >> file & 1 == 1);
@@ -72,7 +72,8 @@ proptest! {
         let wanted = Wanted::from_iter([(FieldId(0), bounds)]);
         let candidates = rows.files().sift(rows.positions(), &wanted, most_tests);
         let limits = limits.map(|(files, slices)| CutLimits { files, slices });
-        let sizing = Sizing::adaptive(rows_a_slice.into(), 2);
+        let mut sizing = Sizing::adaptive(rows_a_slice.into(), 2).of(rows.len() as f64, 1.0);
+        sizing.stretch = stretch;
         let (mut cutter, mut cut) = (Cutter::new(&rows, &candidates, wanted, sizing, limits, together), vec![]);
         while !cutter.is_done() {
             prop_assert!(cutter.slices_left() > 0);
@@ -173,4 +174,35 @@ fn among_many_queries_a_scan_has_a_few_long_slices_for_each_disk() {
     };
     let [alone, few, crowd] = [0, 4, 200].map(slices_among);
     assert!(alone == few && alone > 2000 && crowd < 500, "{alone}, {few}, {crowd}");
+}
+
+/// The slices of a load on 100 disks of 32 slots each, if the rows with the value 0 are wanted.
+fn stretched(stretch: f64, seconds: f64, values: impl Fn(u64) -> u128) -> Vec<Portion> {
+    let files = (0..32_000).map(|at| (at / 40 % 100, vec![(FILE_ROWS, values(at))]));
+    let rows = table(&Vec::from_iter(files));
+    let mut sizing = Sizing::adaptive(2.0 * FILE_ROWS as f64, 3200).of(rows.len() as f64, seconds);
+    sizing.stretch = stretch;
+    let values = Span { least: 0, most: 0 };
+    let bounds = ColumnBounds { values, may_have_null: false, may_have_nan: false };
+    let (wanted, limits) =
+        (Wanted::from_iter([(FieldId(0), bounds)]), Some(CutLimits { files: 1024, slices: 64 }));
+    let mut cutter = Cutter::new(&rows, rows.positions(), wanted, sizing, limits, Together::Homes);
+    let cuts = std::iter::from_fn(|| (!cutter.is_done()).then(|| cutter.cut(usize::MAX)));
+    cuts.flatten().collect()
+}
+
+#[test]
+fn stretched_beyond_one_wave_a_scan_has_slices_for_workers_and_not_for_slots() {
+    let [one_wave, narrow, long] = [(16.0, 100.0), (512.0, 100.0), (512.0, 12_000.0)]
+        .map(|(stretch, seconds)| stretched(stretch, seconds, |_| 0).len());
+    assert!(one_wave > 3000 && narrow < 200, "{one_wave}, {narrow}");
+    assert!((900..1300).contains(&long), "{long} slices, of 12 s at most");
+}
+
+#[test]
+fn a_wide_window_that_has_long_kept_all_files_still_notices_a_run_to_rule_out() {
+    let slices = stretched(512.0, 100.0, |at| u128::from(at >= 16_000));
+    let read = Positions::union(slices.iter().map(|it| &it.read));
+    assert_eq!(Positions::from_iter(read.within(0..16_000 * FILE_ROWS)).len(), 16_000 * FILE_ROWS);
+    assert!(read.len() < 16_200 * FILE_ROWS, "{} rows", read.len());
 }

@@ -207,7 +207,8 @@ impl QueryExecution {
                 }
                 Some(Choice::CutMore) if self.is_planner_away() => {}
                 Some(Choice::CutMore) => {
-                    self.enter(cx, &Entry::Cut(stage, cx.workers.stretch.factor()));
+                    let equals = cx.shares.equals_of(self.term.query);
+                    self.enter(cx, &Entry::Cut(stage, cx.workers.stretch.factor_among(equals)));
                     return Placing::Cut;
                 }
                 None => {}

@@ -296,7 +296,8 @@ impl<'a, F: Fn(WorkerId, &Worker) -> bool> Holders<'a, F> {
         let (takes, left) = (outlook.map_or(0.0, |it| weight * it.pace), self.time_left());
         let crowd = 1.0 + cx.shares.count() as f64 / QUERIES_THAT_HALVE_THE_RATE;
         let busy = (locality.running + entry.backlog()).min(cx.workers.slots() as usize) as f64;
-        let shortest = (busy * crowd / PARTS_A_SECOND).max(SHORTEST_PART);
+        let stretch = f64::from(cx.workers.stretch.factor());
+        let shortest = stretch * (busy * crowd / PARTS_A_SECOND).max(SHORTEST_PART);
         let ways = if takes > left { takes / shortest.max(left / 2.0) } else { 1.0 };
         (ways as usize).clamp(1, MOST_WAYS_FOR_THE_END)
     }
