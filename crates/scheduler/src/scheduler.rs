@@ -2,6 +2,7 @@
 
 mod forecasts;
 mod line;
+mod pauses;
 mod room;
 mod scratch;
 
@@ -20,6 +21,7 @@ use pivotwell_protocol::{
 
 use self::forecasts::Forecasts;
 use self::line::Line;
+use self::pauses::{Ahead, Pauses};
 use self::scratch::ScratchSpace;
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::context::Context;
@@ -28,7 +30,7 @@ use crate::event::{Action, Event};
 use crate::execution::{Outcome, Placing, QueryExecution, WORKERS_CONSIDERED};
 use crate::poison;
 use crate::restarts::{self, Reliance, Restarts};
-use crate::shares::Shares;
+use crate::shares::{Length, Shares};
 use crate::workers::{Worker, Workers};
 
 /// A gap between two steps that means the coordinator itself stood still.
@@ -47,6 +49,7 @@ pub struct Scheduler {
     /// Every query that has not ended, admitted or queued.
     running: BTreeMap<QueryId, QueryExecution>,
     wanting: Line,
+    pauses: Pauses,
     /// The queries that have put reports off while their planners were away. Each step lets the first catch up.
     behind: VecDeque<QueryId>,
     admission: Admission,
@@ -594,6 +597,7 @@ impl Scheduler {
         let mut users = order.iter().map(|&Reverse((_, query))| self.shares.user(query));
         let several_users = users.next().is_some_and(|first| users.any(|user| user != first));
         let most_extra = self.wanting.most_beside_slots();
+        let mut passed = Ahead::default();
         while offers > 0
             && !self.is_out_of_effort()
             && let Some(Reverse(own)) = order.pop()
@@ -604,6 +608,13 @@ impl Scheduler {
             let gives_way = |query| self.shares.rank(query, slots) > own;
             let considered = || self.workers.by_load().take(WORKERS_CONSIDERED).map(|(_, it)| it);
             let length = self.shares.length(own.1, slots);
+            let ahead = match length {
+                Length::Lookup => 0,
+                _ => passed.add(self.shares.wanted(own.1), slots, self.running.len()),
+            };
+            if !self.pauses.is_over(own.1, ahead, self.now) {
+                continue;
+            }
             let has_room = |extra| {
                 slots == 0 || considered().any(|it| it.has_room_for(length, extra, gives_way))
             };
@@ -628,6 +639,7 @@ impl Scheduler {
             }
             let (mut effort, mut full) = (self.effort, None);
             self.with_query(own.1, actions, |execution, cx| {
+                cx.long_ahead = ahead;
                 while effort < EFFORT_A_STEP && execution.wants_slots() {
                     let placing = execution.place_one(cx);
                     let is_any_idle = cx.workers.by_load().next().is_some_and(|it| it.1.is_idle());
@@ -640,6 +652,9 @@ impl Scheduler {
                 }
             });
             self.effort = effort;
+            if self.is_out_of_effort() {
+                self.pauses.end(own.1);
+            }
             if let Some(full) = full {
                 self.wanting.await_holders(own.1, full, self.now);
             }
@@ -655,7 +670,7 @@ impl Scheduler {
     ) {
         let Self { now, workers, shares, forecasts, .. } = self;
         let reboot_wait = self.limits.reboot_wait;
-        let mut cx = Context { now: *now, reboot_wait, workers, shares, actions };
+        let mut cx = Context { now: *now, reboot_wait, workers, shares, actions, long_ahead: 0 };
         let Some(execution) = self.running.get_mut(&query) else { return };
         let step = || {
             act(execution, &mut cx);
@@ -685,6 +700,7 @@ impl Scheduler {
             let used = execution.slot_time_used();
             execution.close(&mut cx);
             self.wanting.leave(query);
+            self.pauses.end(query);
             self.admission.remove(query);
             self.shares.close(query, used);
             self.forecasts.note_end(query, used);

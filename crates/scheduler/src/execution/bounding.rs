@@ -162,7 +162,9 @@ impl QueryExecution {
     /// To be called at each tick. Gives up the attempts that a fault would probably end anyway, so that
     /// their slices are divided.
     pub fn bound_attempts(&mut self, cx: &mut Context<'_>) {
-        if SHARE_OF_CALM / cx.workers.faults_a_second(cx.now) >= LONGEST_AIM {
+        if SHARE_OF_CALM / cx.workers.faults_a_second(cx.now) >= LONGEST_AIM
+            || !cx.is_turn_of(self.term.query)
+        {
             return;
         }
         let overlong = self.underway.each.iter().filter(|&(id, Advance { had, .. })| {

@@ -37,7 +37,7 @@ impl QueryExecution {
 
     /// To be called at each tick, with the workers that are `draining` and the number of all `queries`.
     pub fn take_precautions(&mut self, cx: &Context<'_>, draining: &[WorkerId], queries: usize) {
-        let is_review_due = cx.now >= self.precautions.review_at;
+        let is_review_due = cx.now >= self.precautions.review_at && cx.is_turn_of(self.term.query);
         if self.age(cx.now) < YOUNGEST_QUERY || !is_review_due && draining.is_empty() {
             return;
         }

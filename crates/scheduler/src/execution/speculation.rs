@@ -87,9 +87,11 @@ impl QueryExecution {
         };
         let length = cx.shares.length(self.term.query, cx.workers.slots());
         let mut due = self.ledger.attempts().range(self.next_to_examine..);
-        let ticks = if length == Length::Long { cx.crowding() as usize } else { 1 };
-        let examined =
-            due.by_ref().take(self.ledger.attempts().len().div_ceil(ticks).min(EXAMINED_A_TICK));
+        let crowding = cx.crowding() as usize;
+        let ticks = if length == Length::Long { crowding } else { 1 };
+        let examined = due
+            .by_ref()
+            .take(self.ledger.attempts().len().div_ceil(ticks).min(EXAMINED_A_TICK / crowding));
         let late = examined.filter(raceable).filter_map(|(_, attempt)| {
             let entry = self.ledger.stage(attempt.stage);
             let is_usable = |id, it: &Worker| self.may_use(cx, length, id, it);
@@ -100,7 +102,7 @@ impl QueryExecution {
         let mut late: Vec<_> = late.collect();
         self.next_to_examine = due.next().map(|(&id, _)| id).unwrap_or_default();
         late.sort_by(|a, b| b.0.total_cmp(&a.0));
-        for (left, attempt) in late.into_iter().take(RACED_A_TICK) {
+        for (left, attempt) in late.into_iter().take(RACED_A_TICK / crowding) {
             if let Some((worker, loan)) = self.racer_for(cx, &attempt, left, length) {
                 self.dispatch(cx, attempt.stage, attempt.slice, worker, loan);
             }

@@ -73,7 +73,7 @@ impl Replayed {
             (QueryExecution::new(term, planner, program, true), Takeover::default());
         let (workers, shares, actions) = &mut Default::default();
         let (now, reboot_wait) = Default::default();
-        let cx = &mut Context { now, reboot_wait, workers, shares, actions };
+        let cx = &mut Context { now, reboot_wait, workers, shares, actions, long_ahead: 0 };
         let checkpoint = client.and_then(|it| it.checkpoint);
         // The most rows that the client can have been given from this journal, as it now stands.
         let mut vouched_for = Rows(0);

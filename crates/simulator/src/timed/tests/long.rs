@@ -60,3 +60,16 @@ fn a_query_that_is_priced_far_too_high_does_not_wait_behind_longer_ones() {
     let took = time_among(&mut cluster, Kind::Star, 0.02, &[Kind::Sieve; 8]);
     assert!(alone < other && took < 4 * other, "{took:?}, with {alone:?} and {other:?} alone");
 }
+
+/// On so many slots, those at the back of the line pause between their searches for room.
+#[test]
+fn a_crowd_of_long_joins_keeps_a_large_cluster_busy() {
+    let setup = Setup { workers: 8, rows_a_worker: 40_000_000, seed: 0 };
+    let step = Duration::from_millis(5);
+    let mut cluster =
+        Cluster::of(setup, Hardware { slots: 16, work_cost: 8.0, step, ..Hardware::OWN });
+    let alone = cluster.alone(Kind::Star).took;
+    let all = cluster.all_at_once(Kind::Star, 10);
+    let last = all[9].took.div_duration_f64(alone * 10);
+    assert!(alone > Duration::from_secs(1) && last < 1.05, "{alone:?}, {last}");
+}
