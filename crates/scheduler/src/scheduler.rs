@@ -21,7 +21,7 @@ use pivotwell_protocol::{
 
 use self::forecasts::Forecasts;
 use self::line::Line;
-use self::pauses::{Ahead, Pauses};
+use self::pauses::{Ahead, Pauses, is_crowded};
 use self::scratch::ScratchSpace;
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::context::Context;
@@ -150,6 +150,8 @@ impl Scheduler {
         }
         let (mut actions, mut quiet) = (Vec::new(), !self.has_more_to_place());
         self.effort = 0;
+        let slots = self.workers.slots();
+        self.shares.keep_ranks(is_crowded(slots, self.running.len()), slots, now);
         let behind = self.behind.front().copied();
         for event in events {
             quiet &=
@@ -164,6 +166,14 @@ impl Scheduler {
             self.admit_and_place(&mut actions, MOST_OFFERS);
         }
         actions
+    }
+
+    /// The caller's thread has spent so much more processor `time` on steps. If it never says, a crowd's
+    /// slices go by the number of attempts alone.
+    pub fn note_own_time(&mut self, time: Duration) {
+        if is_crowded(self.workers.slots(), self.running.len()) {
+            self.workers.stretch.note_busy(time);
+        }
     }
 
     pub fn workers(&self) -> impl Iterator<Item = &Worker> {

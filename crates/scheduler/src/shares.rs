@@ -23,6 +23,7 @@
 
 mod weights;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +51,9 @@ const WELL_BEGUN: f64 = 0.1;
 const MOMENTUM: f64 = 3.3;
 /// The most slot time that a lookup needs.
 const LOOKUP: Duration = Duration::from_millis(25);
+
+/// In a crowd on a large cluster, a rank is kept for this long, unless its own query's need changes.
+const RANKS_KEPT_FOR: Duration = Duration::from_millis(10);
 
 /// Where a query stands in line. The least goes first.
 pub type Rank = (Duration, QueryId);
@@ -80,6 +84,8 @@ pub struct Shares {
     accounts: BTreeMap<QueryId, Account>,
     division: Division,
     totals: Totals,
+    /// While ranks are kept: since when, and for how many slots.
+    keeping: Option<(Duration, u32)>,
 }
 
 /// Slot time, since the coordinator started.
@@ -113,6 +119,7 @@ struct Account {
     opened_at: Totals,
     /// While it is overdue: since when.
     due_at: Option<Totals>,
+    kept_rank: Cell<Option<((Duration, u32), Rank)>>,
 }
 
 /// The slot time that recent tasks took, and what the planner had expected of them. It prices work on
@@ -222,6 +229,7 @@ impl Shares {
             user.overdue += u32::from(waits);
         }
         account.need = new;
+        account.kept_rank.take();
         account.due_at = (need <= had && waits).then(|| account.due_at.unwrap_or(self.totals));
         account.finish = (need > had || waits).then_some(finish);
         user.note_sharing(&mut self.division);
@@ -269,11 +277,28 @@ impl Shares {
         (1.0 - f64::from(user.sharers().saturating_sub(1)) / many).max(0.0)
     }
 
+    /// To be called at each step. A worker of many slots has tasks of dozens of queries, and each search
+    /// for room there asks for the ranks of all.
+    pub fn keep_ranks(&mut self, is_crowded: bool, slots: u32, now: Duration) {
+        let recent = self.keeping.filter(|it| now < it.0 + RANKS_KEPT_FOR && it.1 == slots);
+        self.keeping = recent.or(Some((now, slots))).filter(|_| is_crowded);
+    }
+
     /// In proportion to how long the query would still take with its fair share, if nothing else
     /// changed. It does not depend on how many users there are, so workers can compare the ranks of
     /// different moments and coordinators.
     pub fn rank(&self, query: QueryId, slots: u32) -> Rank {
         let Some(account) = self.accounts.get(&query) else { return (Duration::MAX, query) };
+        let Some(keeping) = self.keeping.filter(|it| it.1 == slots) else {
+            return self.present_rank(query, account, slots);
+        };
+        let kept = account.kept_rank.get().filter(|it| it.0 == keeping);
+        let rank = kept.map_or_else(|| self.present_rank(query, account, slots), |it| it.1);
+        account.kept_rank.set(Some((keeping, rank)));
+        rank
+    }
+
+    fn present_rank(&self, query: QueryId, account: &Account, slots: u32) -> Rank {
         let user = &self.users[account.user];
         let left = account.finish.unwrap_or_default().saturating_sub(user.clock);
         let owed = left.as_secs_f64() * f64::from(user.sharers());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::stream::AbortHandle;
 use parking_lot::MutexGuard;
@@ -63,6 +63,8 @@ pub struct Actor {
     dispatcher: Dispatcher,
     /// The last step has left slots that it could have filled.
     has_more_to_place: bool,
+    /// Its processor time.
+    last_step: Duration,
     clients: HashMap<QueryId, Client>,
     coordinators: BTreeMap<String, String>,
 }
@@ -95,6 +97,7 @@ impl Actor {
             links,
             dispatcher,
             has_more_to_place,
+            last_step: Duration::ZERO,
             clients,
             coordinators,
         })
@@ -236,6 +239,7 @@ impl Actor {
         let now = self.started.elapsed();
         self.driver.published.begin_step(now);
         let events = events.into_iter().inspect(|_| _ = self.driver.events.inc());
+        scheduler.note_own_time(self.last_step);
         let actions = scheduler.step_briefly(now, events);
         // No client gets rows that its query's totals do not count yet.
         let changed = actions.iter().filter_map(|action| match action {
@@ -248,7 +252,8 @@ impl Actor {
         MutexGuard::unlock_fair(scheduler);
         actions.into_iter().for_each(|action| self.carry_out(action));
         self.dispatcher.flush();
-        self.driver.steps.observe((thread_time() - began).as_secs_f64());
+        self.last_step = thread_time() - began;
+        self.driver.steps.observe(self.last_step.as_secs_f64());
     }
 
     fn carry_out(&mut self, action: Action) {

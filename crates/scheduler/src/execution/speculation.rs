@@ -24,6 +24,8 @@ const SHORTEST_TELLING: Duration = Duration::from_millis(10);
 const FEWEST_TELLING: u32 = 3;
 /// A query that runs more attempts has them examined in turns. Its slices are long anyway.
 const EXAMINED_A_TICK: usize = 2048;
+/// In a crowd, so does a long query, and a short one that runs more than this.
+const FEW_ATTEMPTS: usize = 32;
 /// Only so many of the latest of those are raced at one tick. Finding a racer may take a look at each worker.
 const RACED_A_TICK: usize = 128;
 
@@ -88,7 +90,8 @@ impl QueryExecution {
         let length = cx.shares.length(self.term.query, cx.workers.slots());
         let mut due = self.ledger.attempts().range(self.next_to_examine..);
         let crowding = cx.crowding() as usize;
-        let ticks = if length == Length::Long { crowding } else { 1 };
+        let is_wide = self.ledger.attempts().len() > FEW_ATTEMPTS;
+        let ticks = if length == Length::Long || is_wide { crowding } else { 1 };
         let examined = due
             .by_ref()
             .take(self.ledger.attempts().len().div_ceil(ticks).min(EXAMINED_A_TICK / crowding));

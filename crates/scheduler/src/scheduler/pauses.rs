@@ -17,6 +17,10 @@ const FEWEST_QUERIES: usize = 8;
 const LONG: Duration = Duration::from_millis(400);
 const PAUSE_FOR_EACH: Duration = Duration::from_millis(4);
 
+pub fn is_crowded(slots: u32, queries: usize) -> bool {
+    slots >= FEWEST_SLOTS && queries >= FEWEST_QUERIES
+}
+
 /// How many long queries the line has had so far.
 #[derive(Debug, Default)]
 pub struct Ahead(f64);
@@ -25,7 +29,7 @@ impl Ahead {
     /// Adds one that `wants` so much slot time, of so many open `queries`. Returns those before it.
     pub fn add(&mut self, wants: Duration, slots: u32, queries: usize) -> u32 {
         let before = self.0 as u32;
-        if slots >= FEWEST_SLOTS && queries >= FEWEST_QUERIES {
+        if is_crowded(slots, queries) {
             self.0 += wants.div_duration_f64(LONG * slots).min(1.0);
         }
         before
