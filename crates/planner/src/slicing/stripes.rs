@@ -35,10 +35,7 @@ impl Slicer<'_> {
         let workers = self.costs.capacity.workers as usize;
         let laps = Stripe::MOST_LAPS / if workers > SMALL_CLUSTER { 1 } else { 2 };
         let (stripes, rows) = (workers.max(1) * usize::from(laps), scan.rows.len());
-        let most = MOST_SLICES / stripes * stripes;
-        let may_enlarge =
-            count <= MOST_ENLARGING * most && FEWEST_WAVES * self.costs.slots() <= most;
-        let count = if may_enlarge { count.min(most) } else { count }.next_multiple_of(stripes);
+        let count = slices_for(count, stripes, self.costs.slots());
         let fewest =
             if workers < MANY_WORKERS { FEWEST_STRIPE_ROWS } else { FEWEST_STRIPE_ROWS_ON_MANY };
         let is_worthwhile = self.filing() == Some(Filing::Stored)
@@ -67,5 +64,24 @@ impl Slicer<'_> {
             && self.fragment.steps.iter().all(only_projects)
             && files.summary().unmeasured_files == 0
             && files.iter().next().is_some_and(|first| first.stored_id().is_none())
+    }
+}
+
+/// How many slices a load of so many `stripes` has, if it is worth `count`.
+fn slices_for(count: usize, stripes: usize, slots: usize) -> usize {
+    let most = MOST_SLICES / stripes * stripes;
+    let may_enlarge = count <= MOST_ENLARGING * most && FEWEST_WAVES * slots <= most;
+    if may_enlarge { count.min(most) } else { count }.next_multiple_of(stripes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_on_thousands_of_slots_keeps_its_stripes_by_writing_larger_files() {
+        let on_240_workers = |count| slices_for(count, 240 * 8, 7680);
+        assert_eq!([30_000, 238_077].map(on_240_workers), [30_720, 65_280]);
+        assert!(on_240_workers(2_000_000) > MOST_SLICES, "its files would be too large");
     }
 }
