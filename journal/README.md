@@ -28,6 +28,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why did some lies still cost twice the time?](regret-of-many-tables.md) | A sample could not prove that a key is one, and one greedy pass was not enough. |
 | [How long may the planner hold the thread?](bounded-planning.md) | For its counted fuel. Then it pauses, and a journaled entry lets it go on. |
 | [How does the scheduling thread keep room, on 1,000 workers?](a-scheduling-thread-with-room.md) | Copies of the planner run elsewhere, placement follows news, and a crowd's slices stretch. |
+| [How does it serve a crowd on thousands of slots?](a-crowd-on-thousands-of-slots.md) | Large loads keep their stripes, stages narrow, and queries at the back pause. Two aims are still missed. |
 | [What happens to a scattered slice?](scattered-slices.md) | It is set aside, and the rest of its join stays in place. |
 | [How is skew split on a large cluster?](skew-by-key.md) | By key, and not by bucket. |
 
