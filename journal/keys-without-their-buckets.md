@@ -51,7 +51,7 @@ These ran on 11 workers with mutual TLS, each on one core with a tunnel in user 
 | Aim | Reached | Why |
 |---|---|---|
 | 4W√W calls, or one for each MiB | In the planner's tests, but one for half a MiB near the thresholds | [Unchanged](packs-and-grids.md#what-stands-in-the-way). |
-| At most 3√W peers, which is 33 on 128 workers | On real processes it was 42 to 51 before, and has not been measured since. Simulated, 36 at worst. | A row and a column are 21. The first reader of a broadcast that was gathered calls a worker of each row too. Each relay that leaves its home is one more peer for a whole column. |
+| At most 3√W peers, which is 33 on 128 workers | **35** on real processes, in one run on an overloaded machine, where one worker was over the limit. It was 42 to 51 in three runs before. Simulated, 36 at worst. | A row and a column are 21. The first reader of a broadcast that was gathered calls a worker of each row too. Each relay that leaves its home is one more peer for a whole column. |
 | A worker's processor time on 240 over that on 16: 1.25 | 1.27 for `03` and 1.38 for `09`, before these changes | Those machines took 1.25 times as long for a fixed computation. The grid adds a pass of 0.9 s to `03`. |
 | Twice the limit | 2.6 and 4.6, before these changes | `03` computes for 3.7 s where the limit allows 0.3: scans 1.6, relays 0.9 and the join 1.2. No function has over a tenth of the samples. |
 | 1% of work repeated | 0.7 and 0.9% on 240 machines before. Simulated, 1.1% on 240 and on 1,000, and 4.5% for a shuffle of under a second. | Races of the last slices. |
