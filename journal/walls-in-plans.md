@@ -40,7 +40,16 @@ These are release builds of `f2e18eab` and `0b5f85c3`, with real workers on one 
 | `06`, likewise | 18.6 | 18.9 | **It did not group first.** The model promises barely half, and a restart of 32 slots costs the rest. |
 | `06`, at scale 16 on two workers of one slot | 7.7 | 3.1 | |
 
-On 240 stand-ins, `18` then wrote 4.1 MiB for each slot, as on 16. `15` wrote under 1, where it had written 791, and `25` ended in 1.9 s. That `11` is broadcast on 240 and 1,000 workers is shown only by a test of the prices.
+On 1,000 stand-ins of one slot, `0b5f85c3` had no wall in the plans of freight `01` to `29`. The run was stopped before `30`, which had none before. It had `--pace 0.02 --limit 90`, since the machine's load was 400 to 700,
+and says nothing about stalls. Freight was not rehearsed at 240 × 32 with these changes.
+
+| MiB written for each slot on 1,000 | Before | After | After, on 16 |
+|---|--:|--:|--:|
+| `11` | 15.4 | 0.1 | 0.7 |
+| `12` | 9.5 | 0.2 | 3.4 |
+| `15` | 791 | 0.2 | 1.1 |
+| `18` | 1,654 | 4.1 | 4.1 |
+| `25`, which passed 60 s and now ends in 6 | 1,339 | 845 | 845 |
 
 ## The other suites
 
