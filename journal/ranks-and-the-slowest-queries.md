@@ -5,7 +5,7 @@
 On [240 machines](all-steps-on-240-machines.md) the p99 slowdown at 60% of capacity was 2.7, and on 60 of eight cores 4.4. There `a_customers_history` reached 13, and that had not been traced.
 The rehearsal answered 1,372 lookups a second of 2,000. And `tests.checker.crowd` had never passed.
 
-**The machine was shared.** Its load was from 40 to 370 on 32 cores, so each figure from real processes says how far it can be trusted.
+**The machine was shared.** Its load was from 40 to 600 on 32 cores, so each figure from real processes says how far it can be trusted.
 
 ## Lookups
 
@@ -20,6 +20,9 @@ A profile put 18 to 21% of the coordinator's time on its scheduling thread, whic
 Together they halved the thread's time for a lookup, and **gained nothing**: 2,010 a second, against 2,160 on a fresh cluster before. The next wall was our own. The stand-ins decoded every query's program under one lock,
 so a thousand workers took their lookups one after another. Without that there were **3,300 a second** on 1,000 × 1, at 2.0 ms each, with the thread 46% full. Those two figures are single runs of 6 s on twelve cores, of a build with only the coordinator's crates
 optimised, on a fresh cluster. At its old 0.37 to 0.57 ms a lookup, the thread could not have passed 2,700.
+
+A release build of `0b5f85c3` answered **2,387** a second on 240 × 32, where there had been 1,711, with the thread 40% full. Three other runs of it, two on 1,000 × 1, gave 413 to 1,190 at loads of 170 to 600, and say nothing.
+Neither good figure came after the peak hour's mix, as the rehearsal's does. That had cost the earlier program 13%.
 
 What is left is spread out. Planning is a tenth, of which nearly half asks whether to fetch columns late. Pinning the tables is 7%, and asking the catalog twice whether it has changed 5%.
 
@@ -88,10 +91,17 @@ All are of `0b5f85c3`. Simulated figures are the median and the worst of three s
 | 200 equal joins of 0.5 s, on disks of 400 MiB that they filled, two runs: failures for room | 0 | 0 |
 | The last of them, over all in turn | 1.15 | **1.26**, and **over 1.42**: 22 met the script's limit of 140 s |
 | The median, over all in turn | 0.69 | **0.79**, **1.00** |
+| 600 users at 60% of capacity, three runs of 1,200 queries: p99 slowdown (`benchmarks.load --scale 5 --workers 3 --slots 2 --users 600`) | 2 | **2.3**, **2.05**, **2.9** |
+| The same with a worker killed for good, and paused, one run each | 2.5 | **8.7**, **6.7** |
+| A query of 810 processor seconds with a kill every 20 s, one run: its processor time over a calm run's | 1.3 | 1.14 |
+
+That last row is no wall time, since the machine gave the two runs unequal shares. The run with pauses met its limit of 750 s, where the calm one took 648. Nothing was run on 64 real workers.
 
 ## What stands in the way
 
+- **Queueing.** Of the slowest 1% among 600 users, nearly all are `a_customers_history` and the reports. Two workers of three are at 90% of their capacity, and the model's perfect cluster has a p99 of 3.1 already at 80%.
 - **Equal joins of under a second advance together.** The first of 200 ended after 93 and 102 times its time alone. So they fill the disks, and write 6 to 9 GB where one alone writes nothing. The earlier program did the same.
   The simulator shows it when rows cost ten times their price (`long crowd 3 2 200000 10 200 1`: the first ends at 0.48, and at 0.04 with true prices). A query's estimate rises once it is measured, and for so short a query the momentum that offsets this has mostly faded.
 - **Prices are corrected by one factor for all queries.** Templates that come again and again are each off by their own, so one factor for each shape of stage would mend both that and their forecasts. It was not built.
 - **The hour on 240 × 32 is not shown.** `long kills 240 32 10000000 1200 60 1`, and the same join in place, had not ended after 1,000 processor seconds each. They took 1.6 and 0.9 GB by then.
+  A join in place of 137 s did end there, in 1.00 of its calm time with a kill every minute (`long in_place 240 32 10000000 100 60 1`, one seed).
