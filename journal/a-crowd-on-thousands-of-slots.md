@@ -51,16 +51,17 @@ The simulator does not tell the scheduler of its own time, and that run started 
 
 | | Aim | 240 × 32 | 1,000 × 1 |
 |---|--:|--:|--:|
-| The longest step among 200 long queries | 20 ms | **11 steps of 20 to 50 ms** | **14 steps of 20 to 30 ms** |
-| The longest step in the mix | 20 ms | **2 steps of 20 to 30 ms** | **3 steps of 20 to 30 ms** |
-| A cancel | 0.2 s | 0.01 | 0.04 |
-| The coordinator's memory with 200 queries | 4 GiB | 1.01 | 0.93 |
-| Its scheduling thread then | 50% | **73%** | **56%** |
-| The mix, a second | 30 | **27.5** | **7.9** |
+| The longest step among 200 long queries | 20 ms | **11 steps of 20 to 50 ms** | **2 steps of 20 to 30 ms** |
+| The longest step in the mix | 20 ms | **2 steps of 20 to 30 ms** | At most 20 |
+| A cancel | 0.2 s | 0.01 | 0.02 |
+| The coordinator's memory with 200 queries | 4 GiB | 1.01 | 1.00 |
+| Its scheduling thread then | 50% | **73%** | **70%** |
+| The mix, a second | 30 | **27.5** | **16.2** |
 | Lookups a second | 2,000 | 2,264 | Not run here |
 
-**The run at 1,000 × 1 is not to be trusted.** The machine then had seven to seventeen times as much work as cores. Its load took 67 s where it had taken 17, and the mix left the thread half idle.
-An earlier run without these changes had 37 queries a second, and no step over 20 ms. So neither a gain nor a loss is shown at that size.
+**At 1,000 × 1 no gain is shown, and a loss is not ruled out.** A release without these changes had 34.6 queries a second, 65% and no step over 20 ms. It made 490 events a query, against 600 now.
+The builds differ, later changes to plans are in only one, and the machine's other work moves these figures severalfold: a first run of this program, on an overloaded machine, had 7.9 a second, 56% and 17 long steps.
+The two were not timed in turn as releases, which is the first thing to do. If it is a loss, suspect the pauses, and the stretch that follows the thread's time.
 
 Single queries, their bytes and the other suites were not rehearsed with these changes.
 
@@ -71,7 +72,7 @@ these changes. With them and unoptimised workers that was 1.1 s, and 16.9 s on o
 
 - **200 long queries at 240 × 32** start only about 2,200 attempts a second, and commits are 5% of the thread. Longer slices can gain little more. Looking for room has 52%, stragglers 9%, usage and counts 14%, and the order of turns 5%.
   All of those walk a worker's tasks or a query's attempts. A worker may have 98 tasks of dozens of queries, of which 32 run. Sending it fewer, or keeping its tasks by rank, is the next thing to try.
-- **At 1,000 × 1** looking for room still has 68% of the thread, and balancing 10%, much as before. So the pauses do less there than their unit test suggests. Why was not found.
+- **At 1,000 × 1** (in that first run) looking for room still had 68% of the thread, and balancing 10%, much as before. So the pauses do less there than their unit test suggests. Why was not found.
 - **The long steps** were not traced. A tick still reviews all queries and all full workers in one step.
 - **The mix** fills 85% of the thread. Cutting has 16% of that, finding the slices' holders 12%, commits 18% and dispatch 11%. Cutting still visits each file, and could take a stripe from the tree as a whole.
 - **A lookup beside 200 long queries** typically took 205 ms on stand-ins, and the slowest 8.7 s. Before, it was 68 ms and 1.7 s. A stand-in never takes a slot from a running task, so longer slices should cost that, and real workers should not.
