@@ -134,9 +134,12 @@ impl Forecast {
     pub fn report(&mut self, slice: usize, counts: &Counts) -> f64 {
         let (now, rows) = (Flow::counted(counts), self.rows[slice].max(1.0));
         let read = (now.read / rows).min(1.0);
-        let probed = counts.joins.first().map_or(now.source, |join| join.taken().0 as f64);
         let ahead = if self.joins_all_rows { ROWS_READ_AHEAD } else { BATCH_ROWS };
-        let joined = probed.max(now.source - ahead) / now.source.max(1.0);
+        let rows_joined = |counts: &Counts| {
+            let taken = counts.joins.first().map_or(counts.source, |join| join.taken());
+            (taken.0 as f64).max(counts.source.0 as f64 - ahead)
+        };
+        let joined = rows_joined(counts) / now.source.max(1.0);
         let progress = if now.source == 0.0 { read } else { read * joined.min(1.0) };
         let earlier = self.withdraw(slice);
         let before = earlier.as_ref().map(|it| Flow::counted(&it.counts)).unwrap_or_default();
@@ -145,6 +148,8 @@ impl Forecast {
         }
         let mut whole = Flow::default().plus(1.0 / progress, &now);
         // A slice that has only just run into trouble has more of it ahead than its average says.
+        // If it has only read ahead, its progress differs by rounding, and gives no rate.
+        let earlier = earlier.filter(|it| rows_joined(&it.counts) < rows_joined(counts));
         if let Some(step) = earlier.map(|it| progress - it.progress).filter(|&step| step > 0.0) {
             let lately =
                 now.clone().plus((1.0 - progress) / step, &now.clone().plus(-1.0, &before));
@@ -260,6 +265,18 @@ mod tests {
         let (scanned, source) = (Rows(20_000), Rows(20_000));
         forecast.report(0, &Counts { scanned, source, ..counts(10, 2_000_000) });
         assert_eq!(forecast.remainder().joins[0].yielded.round(), 2e11);
+    }
+
+    #[test]
+    fn a_slice_that_has_only_read_ahead_is_not_taken_to_explode() {
+        for probed in (1000..1040).map(|batches| batches * 8192) {
+            let mut forecast = Forecast { joins_all_rows: true, ..Forecast::new(vec![17e6]) };
+            for (read, yielded) in [(probed + 8192, probed - 8192), (probed + 16_384, probed)] {
+                let (scanned, source) = (Rows(read), Rows(read));
+                forecast.report(0, &Counts { scanned, source, ..counts(probed, yielded) });
+            }
+            assert_eq!(forecast.remainder().joins[0].yielded.round(), 17e6);
+        }
     }
 
     #[test]
