@@ -184,6 +184,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What do all steps of the scale benchmark show on 240 machines?](all-steps-on-240-machines.md) | The five joins keep 92% of the efficiency of 16. Shuffles and the p99 slowdown still miss their aims, and two of 30 joins pass 30 s. |
 | [What does the third run on 240 machines show?](last-run-on-240-machines.md) | Not yet run. |
 | [Are the replaced tests as strict, and is the timed simulator fair?](second-reading-of-identity-and-the-simulator.md) | Not all are. The simulator is fair for joins in place, and optimistic elsewhere. |
+| [Are the changed checkers and tests as strict?](second-reading-of-the-checkers.md) | For answers and lost data, yes. Several checks that a case occurs are weaker. |
 | [How do we compare with other engines honestly?](peers.md) | Each on its own loaded tables, with half of the new queries held out. [Earlier figures](earlier-benchmarks.md) flattered us. |
 | [How fast are we after narrow rows?](speed-after-narrow-rows.md) | 1.0 to 1.8 times the faster peer's time. One query has doubled. |
 | [Why was the build slow?](build-time.md) | Tree walks and async entry points were compiled again for each use. |
