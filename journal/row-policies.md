@@ -14,3 +14,6 @@ A unique key still tells whoever may insert that a hidden row has it, as in Post
 
 A role's name is no secret from a user who can `GRANT`. But `has_table_privilege`, `pg_has_role` and their like now know only the roles that the user acts for, sees as an owner,
 or finds among the grants of their own objects. They answer for any other as for one that does not exist.
+
+An attached table that gained a second name while its catalog denied the first was taken for renamed. When the first name could be read again, it got the default privileges, which undid a `REVOKE`.
+A 403 cannot be told from a missing name, so a name now remembers the UUID that left it, and keeps its rights if that table comes back. [A second reader](second-reading-of-the-checkers.md) found it.

@@ -233,3 +233,15 @@ def test_a_table_that_is_renamed_in_its_catalog_keeps_its_rows_hidden(lake, name
             make("made_here")
             assert is_denied(f"INSERT INTO {name}.made_here VALUES (8)")
             assert counts(f"{name}.made_here") == [0, 3]
+
+            # A table that gains a second name while its first is denied has not been renamed.
+            ada.execute(f"CREATE TABLE {name}.twice AS SELECT 9 AS id")
+            ada.execute(f"REVOKE ALL ON {name}.twice FROM bo")
+            ada.execute(f"FROM {name}.twice")
+            metadata = outside.load_table((name, "twice")).metadata_location
+            outside.register_table((other, "twice"), metadata)
+            lake.catalog.weather = lambda it: "deny" if f"/{name}/tables/" in it.path else None
+            assert ada.execute(f"FROM {other}.twice").fetchall() == [(9,)]
+            lake.catalog.weather = lambda _: None
+            assert ada.execute(f"FROM {name}.twice").fetchall() == [(9,)]
+            assert is_denied(f"FROM {name}.twice")

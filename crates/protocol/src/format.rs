@@ -117,12 +117,12 @@ pub enum IcebergIdentity {
     /// The first that can be read under the name.
     Unseen,
     Uuid(String),
-    /// None, since the table has been found under another name.
-    Moved,
+    /// None, since the table of this UUID has been found under another name.
+    Moved(String),
 }
 
 impl IcebergIdentity {
     pub fn is_seen(&self) -> bool {
-        matches!(self, Self::Uuid(_) | Self::Moved)
+        matches!(self, Self::Uuid(_) | Self::Moved(_))
     }
 }

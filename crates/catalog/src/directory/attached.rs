@@ -66,6 +66,10 @@ impl Catalog {
             let table = self.new_table(definition, statistics, 0)?;
             Result::<_>::Ok([expect, Edit::CreateTable { table, layout: None, replace: true }])
         };
+        let moved = match definition.iceberg_identity() {
+            IcebergIdentity::Uuid(uuid) => IcebergIdentity::Moved(uuid.clone()),
+            other => other.clone(),
+        };
         let mut edits = Vec::from(replace(definition, statistics, meaning(&displaced))?);
         let identity = displaced.as_ref().map(|it| it.definition.iceberg_identity());
         let succession = match &former {
@@ -74,7 +78,7 @@ impl Catalog {
                     Some(uuid @ IcebergIdentity::Uuid(_)) => {
                         (Succession::SwappedWith, uuid.clone())
                     }
-                    _ => (Succession::RenamedFrom, IcebergIdentity::Moved),
+                    _ => (Succession::RenamedFrom, moved),
                 };
                 let columns = displaced.as_ref().unwrap_or(table).definition.schema.clone();
                 let unknown = Statistics {
@@ -89,7 +93,10 @@ impl Catalog {
                 )?);
                 Some(succession(table.definition.full_name()))
             }
-            None => identity.is_some_and(IcebergIdentity::is_seen).then_some(Succession::Unknown),
+            // A table that only seemed to have left its name, as when its catalog denied it, keeps its rights.
+            None => identity
+                .is_some_and(|it| it.is_seen() && *it != moved)
+                .then_some(Succession::Unknown),
         };
         edits.extend(succession.map(|it| Edit::Directory(DirectoryChange::Succeed(name, it))));
         self.edit(edits)
