@@ -182,7 +182,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How are walls found before many machines are borrowed?](rehearsal-at-full-size.md) | A real coordinator loads and queries stretched tables on stand-ins. |
 | [Do packs and staying with the holders work on separate machines?](packs-and-holders-on-separate-machines.md) | On 240, joins in place keep three quarters of the efficiency of 16. Shuffles take four to five times their limit. |
 | [What do all steps of the scale benchmark show on 240 machines?](all-steps-on-240-machines.md) | The five joins keep 92% of the efficiency of 16. Shuffles and the p99 slowdown still miss their aims, and two of 30 joins pass 30 s. |
-| [What does the third run on 240 machines show?](last-run-on-240-machines.md) | Not yet run. |
+| [What does the third run on 240 machines show?](last-run-on-240-machines.md) | No wrong answer, and a regret of at most 1.19. The p99 slowdown is 3.5, shuffles take three to four times their limit, and a rounding error caused one needless shuffle. |
 | [Are the replaced tests as strict, and is the timed simulator fair?](second-reading-of-identity-and-the-simulator.md) | Not all are. The simulator is fair for joins in place, and optimistic elsewhere. |
 | [Are the changed checkers and tests as strict?](second-reading-of-the-checkers.md) | For answers and lost data, yes. Several checks that a case occurs are weaker. |
 | [How do we compare with other engines honestly?](peers.md) | Each on its own loaded tables, with half of the new queries held out. [Earlier figures](earlier-benchmarks.md) flattered us. |

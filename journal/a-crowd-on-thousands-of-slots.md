@@ -77,3 +77,12 @@ these changes. With them and unoptimised workers that was 1.1 s, and 16.9 s on o
 - **The mix** fills 85% of the thread. Cutting has 16% of that, finding the slices' holders 12%, commits 18% and dispatch 11%. Cutting still visits each file, and could take a stripe from the tree as a whole.
 - **A lookup beside 200 long queries** typically took 205 ms on stand-ins, and the slowest 8.7 s. Before, it was 68 ms and 1.7 s. A stand-in never takes a slot from a running task, so longer slices should cost that, and real workers should not.
   That was not checked on real workers. In the simulator, whose workers give way, 99% of the lookups among 32 clients that never pause took under 35 ms.
+
+## Releases in turn at 1,000 × 1
+
+Two releases then ran the crowds one after the other, once each, for 18 s on twelve cores while tests filled the others. That shows no loss from these changes, and is too noisy to show a gain.
+
+| | The mix, a second | Lookups a second | The thread among 200 long queries | The longest step |
+|---|--:|--:|--:|--:|
+| `0b5f85c3`, without them | 22.3 | 1,567 | 81% | 20 ms |
+| With them | 29.8 | 2,679 | 70% | 30 ms |
