@@ -32,3 +32,11 @@ Causes were not traced. Both 4 and 14 multiply columns from both sides.
 | DuckDB | 5/9 | `FROM t WHERE`, list comprehensions, `{…}.y`, `SUMMARIZE` |
 
 Only each statement's first error is seen.
+
+### What stands in the way
+
+The set gave the same 170 again with `f2e18eab`. Of the 30 refusals, 17 are in the habits of Spark and BigQuery, from which we have borrowed nothing. Without those two, 166 of 179 run, which is 93%.
+
+Some names cannot be added under [our rule](borrowed-sql.md) that a name with two meanings is refused. `date_format` takes other patterns in Trino than in Spark, and `regexp_extract` and `element_at` differ between engines too.
+That is four statements. The other 26 have nearly as many causes, each a function or a form of its own, such as `serial`, `SELECT INTO` or `safe_divide`. Adding just those would pass this set, and say little of the next.
+What would help is to take over a whole dialect at a time, beside that engine as its referee.

@@ -30,4 +30,4 @@ Nothing was seen that loses data, gives a wrong answer or hangs. One possible le
 
 `is_still_there` in `iceberg/arrival.rs` takes a 401 or 403 for a rename. Suppose that a table has two names, as when its catalog is attached twice,
 and the first is refused just when the second is found. The first is then marked as moved. Once it answers again it counts as an unknown table,
-and gets its schema's default privileges, which undoes a `REVOKE`. Its policies stay.
+and gets its schema's default privileges, which undoes a `REVOKE`. Its policies stay. It was then reproduced, and [is mended](row-policies.md).
