@@ -28,7 +28,7 @@ the seeds have the planner pause after every step, and each pause copied the who
 | The plans of version 1 | About 5% | Shared |
 | Stages and exchanges | 70% of what was left | Still copied. Chaos pauses a query with over 48 stages less often, in proportion. |
 
-Thinning only the pauses before planning gained a quarter, since most came from inside reviews and launches. To share each stage until it is
+In a release build the slow seeds now take 12 s of the coordinator's time, against 5 s for the others, on a busy machine. Thinning only the pauses before planning gained a quarter, since most came from inside reviews and launches. To share each stage until it is
 changed would also serve large clusters, and was not tried.
 
 ## The tests'
@@ -54,6 +54,9 @@ marked `@coverage` are met. It is the same run: all of its faults and statements
 **Hot keys.** Since `d21f5efa` chaos may move the aggregate below the join, which leaves no hot key. Detours through a join in place do the same.
 Of twelve seeds, 3 to 9 split by key, depending on the join, and of the first six often only one. Forcing a shuffle changed little.
 The test now has the 60 seeds of the other chaotic pivots, and stops at the first hit after six.
+
+**A restore that cannot fit.** `test_time_travel.py` began one 0.24 s after a large write. The coordinator learns the disks' room once a round
+of maintenance, a second or more, so it took the restore for one that might fit, and gave up a version. The test now waits for a round. The product's lag is declared.
 
 ## Measured and left alone
 

@@ -246,12 +246,22 @@ def test_the_past_makes_way_for_a_write_that_would_otherwise_fit(tmp_path):
         assert "for want of room" in small.log_of(small.coordinator)
 
 
+def await_a_report_of_room(cluster: Cluster, db: psycopg.Connection) -> None:
+    """A round of maintenance asks the disks for their room before it deletes any file."""
+    others = set(disks.copy_counts(cluster.workers))
+    db.execute("CREATE TABLE marker AS SELECT 1 AS n")
+    db.execute("ALTER TABLE marker SET (retention = '0')")
+    db.execute("DROP TABLE marker")
+    wait_until(lambda: set(disks.copy_counts(cluster.workers)) <= others, "its file to go")
+
+
 def test_but_not_for_a_write_that_reads_it_or_that_can_never_fit(tmp_path):
     """The disks hold the rows once, and not twice."""
     small = Cluster(tmp_path / "c", [tmp_path], workers=2, disk="32MiB", environment=KEPT)
     with small, small.connect() as db:
         db.execute(f"CREATE TABLE t AS {NOISE.replace('150000', '270000')}")
         db.execute(f"BACKUP CLUSTER TO '{tmp_path}/vault'")
+        await_a_report_of_room(small, db)
         db.execute("CREATE TABLE word AS SELECT 1 AS n")
         before = now(db)
         db.execute("DELETE FROM word")
