@@ -44,6 +44,8 @@ pub(crate) async fn try_lowered(sql: &str) -> Result<Lowered> {
     for (name, rows) in [("orders", &orders), ("blind", &orders), ("customers", &customers)] {
         context.register_table(name, Arc::new(analyzed(name, rows, name != "blind"))).unwrap();
     }
+    let (name, freight) = pivotwell_executor::generator::function();
+    context.register_udtf(&name, freight.function().clone());
     let state = context.state();
     let statement = pivotwell_dialect::parse(sql)?.remove(0);
     let plan = pivotwell_dialect::plan(&state, statement).await?;

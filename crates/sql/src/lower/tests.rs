@@ -153,8 +153,8 @@ async fn a_series_is_counted_and_not_read() {
 }
 
 #[tokio::test]
-async fn long_texts_count_in_the_size_of_a_computed_table() {
-    let query = lowered(&format!("VALUES ('{}'), ('')", "x".repeat(10_000))).await.query;
+async fn long_texts_count_in_the_size_of_a_generated_table() {
+    let query = lowered("SELECT body FROM freight('documents', 1)").await.query;
     assert!(query.columns[query.output[0].index()].width > 5000.0);
 }
 
