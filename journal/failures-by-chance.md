@@ -58,6 +58,9 @@ The test now has the 60 seeds of the other chaotic pivots, and stops at the firs
 **A restore that cannot fit.** `test_time_travel.py` began one 0.24 s after a large write. The coordinator learns the disks' room once a round
 of maintenance, a second or more, so it took the restore for one that might fit, and gave up a version. The test now waits for a round. The product's lag is declared.
 
+**Four queries that fill the disks.** In one whole run those of one user ran so nearly in turn that the disks never filled. In 12 further runs of that
+build they did. `test_scratch_space.py` now sends further rounds, up to ten, until they have. That is no certainty, but each round is judged.
+
 ## Measured and left alone
 
 | Tests | Runs | Margin |

@@ -33,8 +33,13 @@ def test_four_queries_that_each_need_half_of_the_disks_all_finish(tmp_path, user
         ThreadPoolExecutor(4) as pool,
         Cluster(tmp_path, workers=2, slots=1, memory="256MiB", disk="100MiB") as cluster,
     ):
-        assert list(pool.map(lambda user: run(cluster, JOIN, user), users)) == [[(ROWS,)]] * 4
-        assert "disk_full" in reasons_for_discards(cluster), "the disks never filled"
+        # Now and then they run so nearly in turn that all fit. Each round must be right.
+        for _ in range(10):
+            assert list(pool.map(lambda user: run(cluster, JOIN, user), users)) == [[(ROWS,)]] * 4
+            if "disk_full" in reasons_for_discards(cluster):
+                break
+        else:
+            pytest.fail("the disks never filled")
 
 
 def test_a_chain_of_shuffles_needs_room_for_only_two_of_them(tmp_path):
