@@ -655,3 +655,117 @@ No assertion on an answer, a loss or a budget was removed or loosened. This is b
 | `test_membership.py` | As strict: it waits for the state `lost`, where it waited for the row to go. |
 
 Not checked: losses of power, faults of over 30 s, more than 20 workers, the placement of stripes, that `VACUUM` erases bytes, and TLS through a gateway.
+
+## After packs, parking, time travel and backups
+
+The checker wrote none of the code, and brought [the list](../tests/checker/PROMISES.md) up to date first. Every run had a new seed and six cores, which it shared with
+two or three others, on a machine whose load was between 10 and 750. **No answer was wrong, no confirmed write was lost, nothing hung, and no worker passed its budget.**
+Every error had a cause that the documents allow. Four runs of the first pass ended badly by mistakes of the check itself, which the notes explain.
+
+### The directed runs
+
+Their script is not kept. It gave new workloads to the clients, faults and judges of `tests/checker`, with data drawn from the seed, and answers from DuckDB.
+Each query drew a route, false statistics and `pivot_chaos`. Where tables were stored, a fifth of the scans read a changed table `FOR SYSTEM_TIME AS OF` before the change.
+
+| Workload | Queries |
+|---|---|
+| keys | 52 joins, groups, windows and set operations on 800,000 and 500,000 rows, a fifth of the former with one key. 14 kinds of key: negative, around zero, at both ends of `int` and `bigint`, 30% NULL, multiples of 2^20, decimals of 18, 24 and 36 digits, dates and timestamps. Some join two types. |
+| slow | Nine like those, whose readers take far longer than their writers. |
+| rewrites | 13 sums over many-to-many joins, 12 of them of products; six anti, semi and left joins of sorted tables; six `ASOF` joins with a hot key and NULLs; nine sorts and ordered aggregates with long, tied and NULL keys. |
+| aside | Five such joins of 14 and 10 million sorted rows, about 3 million of them with one key. |
+| scene | Eight rounds. A backup is made, `cpu_budget` parks a join, its tables are changed or dropped and half of the time vacuumed, a worker fails or loses its disk, and the join is resumed. The tables then come back from the backup, an earlier time or `UNDROP`, and are joined again. A fault is aimed at each backup and restore. |
+
+### The runs
+
+Seeds are 941 or 942 and the two digits. Cells give queries or statements, and faults. *All* is every fault of the first scenario. *Safe* leaves out those that lose a disk.
+Unless a note says otherwise, every promise held.
+
+| Run | Workers × slots, faults | Seed | `0b5f85c3`, 941… | `e93bc199`, 942… |
+|---|---|---|---|---|
+| `writes.past` | Its own | 01 | 1,513, 25 | 1,513, 25 |
+| `writes.backups` | | 02 | 570, 25 | 541, 25 |
+| `parking` | | 03 | 125, 30 | 135, 30 |
+| `takeover` on PostgreSQL | | 04 | 118, 20 | 143, 20 |
+| The independent check's `mixed`, with `--tamper` | | 05 | 385, 19 | 550, 13 |
+| `writes.upkeep` on PostgreSQL | | 06 | | 520, 20 |
+| The independent check's `gateway` | | 07 | | 1,894, 4 |
+| `operators` | | 08 | | 67, 18 |
+| keys | 9 × 16, none | 10 | 55, 0 | |
+| rewrites | 5 × 2, none | 11 | 71, 0 (1) | |
+| keys | 9 × 16, all | 12 | 190, 30 | 165, 30 |
+| keys, stored and parked | 9 × 16, safe | 13 | 107, 24 (2) | 144, 24 |
+| keys, mostly by the shell | 9 × 16, those of `takeover` | 14 | 112, 16 | 123, 16 |
+| slow | 5 × 16, kills | 15 | 32, 25 | 31, 25 |
+| rewrites, stored | 5 × 2, safe | 16 | 115, 24 (2) | 114, 24 |
+| rewrites, stored and parked | 6 × 16, safe | 17 | 71, 16 | 83, 16 |
+| slow, with a debugger on one worker | 5 × 16, kills | 18 | 29, 20 | 24, 20 |
+| scene | 6 × 16 | 19, then 29 | Seven rounds (3) | 16 answers, 32 |
+| aside, with a larger hot key | 6 × 4, kills | 20 | 33, 20 | |
+| keys, in 256 MiB | 18 × 5, kills | 21 | 59, 20 | 62, 20 |
+| keys | 18 × 128, kills | 22 | 55, 12 | |
+| aside | 6 × 8, kills | 23 | 23, 12 | 24, 12 |
+| keys, with 1.6 million rows in one row group | 16 × 128, kills | 24 | 42, 6 | 28, 6 |
+| rewrites, only the sums | 5 × 4, kills | 25 | | 58, 25 |
+| keys, from 40 clients | 9 × 16, kills | 26 | | 201, 10 |
+
+1. The judge rejected all 13 `ASOF` answers, and **DuckDB was the one that was wrong**: it matched 1,245 rows whose time is NULL. A binary search in Python gave Pivotwell's
+   answer for `<=`. Later runs show DuckDB no NULL time, and it agrees on all four inequalities.
+2. `nothing_left_behind` is written for external tables, and named copies of stored files that had come to another worker. Each of those files had exactly two copies.
+   All else held. Later runs on stored tables leave `tables/` and the catalog's replicas out of that check.
+3. The script failed in its eighth round, since `RESUME` found its query finished. A query that shows as `parked` can still end, which this one did 0.1 s later.
+   The manual does not say so. The script now counts that case.
+
+`mixed` caught all 14 forgeries that its records allowed, in both passes.
+
+Two small fixes of the program followed `e93bc199`, and **only a sample was repeated after them**, at `4956811a`. The commits from there to `e172ff4b` change only tests and the journal. All five runs held.
+
+| Run | Seed | Queries or statements, and faults |
+|---|---|---|
+| `writes.past` | 94301 | 518, 10 |
+| `writes.backups` | 94302 | 265, 10 |
+| keys, as in run 12 | 94312 | 99, 12 |
+| rewrites, as in run 17 | 94317 | 37, 8 |
+| aside, as in run 23 | 94323 | 13, 5 |
+
+### What was reached
+
+Queries of the directed runs that completed; of those, how many overlapped a fault; and how many had a task run again, which parking causes too.
+
+| Case | `0b5f85c3` | `e93bc199` |
+|---|---|---|
+| keys and slow, with no relay | 335, 262, 47 | 384, 346, 68 |
+| The same, with a relay by `fetch` | 94, 68, 16 | 118, 111, 46 |
+| The same, by `grid` | 244, 183, 52 | 265, 243, 68 |
+| The same, with `split_skew` | 152, 120, 38 | 153, 141, 57 |
+| `aggregate_early` | 85, 77, 23 | 111, 98, 42 |
+| The same, under a sum of products | 36, 31, 6 | 68, 56, 24 |
+| Anti, semi and left joins that ran in place | 22, 19, 15 | 19, 15, 14 |
+| The same, with a slice set aside | 5, 3, 5 | 7, 5, 7 |
+| `ASOF` | 30, 27, 8 | 35, 27, 7 |
+| Sorts and ordered aggregates | 49, 41, 3 | 53, 47, 5 |
+| Parked and resumed | 42, 39, 35 | 44, 42, 36 |
+| Of an earlier version | 101, 69, 12 | 94, 83, 11 |
+| Taken over | 12, 12, 1 | 10, 10, 1 |
+
+At `e93bc199`, `backups` confirmed 27 backups, 26 of them under a fault, and restored three. The scene resumed seven queries whose tables had changed or gone, and restored 16 tables.
+
+No system table shows the following, so a debugger counted them on one worker, for under a minute at a time. They were reached, but how often in all is not known.
+
+| Code | `0b5f85c3` | `e93bc199` |
+|---|---:|---:|
+| Keys without their bucket's bits are unpacked, and copied | 694, 103 | 88, 69 |
+| A reader has nothing left to read but a lost output, and waits | **2** | **1** |
+| Runs are interleaved, in run 24 | 13 | Not counted |
+| A sum is multiplied by its factor | Not counted | 557 |
+
+One small flaw was found, and is open: `system.query_discards` gives the reason `takeover` to some outputs that a killed worker took with it, on a cluster whose only coordinator never failed.
+That is the default in `scheduler/src/expenses.rs` for a holder that has not been blamed.
+
+### Not checked
+
+- The fifth promise, and every other time.
+- Packs by themselves: no count tells them from the relays that they serve. Waiting readers were seen only three times, and not followed to their ends.
+- More than 18 workers, separate machines, losses of power, faults of over 30 s, and 200 queries at once. Routes were forced, and not the planner's choice.
+- Backups to S3 or with `ADOPT`, clones, and earlier versions on full disks.
+- Leaks, but for `mixed`'s grants and restricted view. No row policy or attached catalog met a fault.
+- The scenarios `surprises`, `hostile`, `crowd`, `keys`, `loads`, `new_files`, `outside` and `transactions`. The others ran far shorter than by default.
