@@ -31,3 +31,13 @@ Nothing was seen that loses data, gives a wrong answer or hangs. One possible le
 `is_still_there` in `iceberg/arrival.rs` takes a 401 or 403 for a rename. Suppose that a table has two names, as when its catalog is attached twice,
 and the first is refused just when the second is found. The first is then marked as moved. Once it answers again it counts as an unknown table,
 and gets its schema's default privileges, which undoes a `REVOKE`. Its policies stay. It was then reproduced, and [is mended](row-policies.md).
+
+## Three later changes
+
+Another model, which wrote none of them, read these.
+
+| Test | Verdict |
+|---|---|
+| Four queries that fill the disks | **Weaker.** Every answer is still checked, but the disks need fill in only one of ten rounds. |
+| A restore that can never fit | **Weaker.** It now waits for the disks' report, and so avoids a real fault of the product. That fault is among the known issues, with no test. |
+| The width of long texts | It was new, and had never passed. It now tests generated text, which is what the product measures. `VALUES` is among the known issues. |
