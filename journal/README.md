@@ -74,6 +74,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is a window's giant partition divided?](giant-windows.md) | By ranges of its order. |
 | [How narrow can a key be?](narrow-keys.md) | UUIDs are 16 bytes, and a few short words are digits. Other texts stay views. Half of the best engine's time is not in reach this way. |
 | [Can codes pass from the page to the aggregate?](narrow-form.md) | Yes, behind a step that widens them for all other operators. The freight joins gain, and those of `warehouse` do not. |
+| [How fast is the last build?](last-measurements.md) | Level with the faster peer at best on unseen joins. It serves 1.8 times the queries of `18898b89`, with a worse p99 at 60% of that. |
 | [Does a stored join index pay?](join-index.md) | A prototype takes a third to a seventh of the processor time. Keeping it right is not built, so it is not in the engine. |
 | [How are many short partitions evaluated?](batched-windows.md) | They are counted into place, and a batch of them is evaluated at once. |
 | [How is a giant group's median found?](giant-percentiles.md) | A random sample brackets it, and the values outside are only counted, where they lie. |
