@@ -27,7 +27,7 @@ The held-out queries were not profiled, so the causes are those found on the ope
 
 | Aim | Measured | In the way |
 |---|---|---|
-| Held-out joins: 0.75 in total and by geometric mean | 1.02 to 1.28; 1.08 to 1.29 | We use 0.93 to 1.13 of DuckDB's processor time, and keep 8.5 to 9.3 of twelve cores busy, where it keeps 8.5 to 10.1. The work itself must shrink. A shuffle costs more than a build and a probe together, and the peers have none. |
+| Held-out joins: 0.75 in total and by geometric mean | 1.02 to 1.28; 1.08 to 1.29 | We use 0.93 to 1.13 of DuckDB's processor time, and keep 8.5 to 9.3 of twelve cores busy, where it keeps 8.5 to 10.1. The work itself must shrink. A shuffle costs about as much as a build and a probe together, and the peers have none. |
 | Other suites and TPC-H: 0.9 by geometric mean | 1.15 to 2.12 | Fixed costs. Our shortest queries take 32 to 50 ms, where Hyper's take 3 to 7. We keep 6 cores busy in TPC-H and 5 in `freight`. In `groups` we use 1.10 of DuckDB's processor time. |
 | Any query of over 0.1 s: 1.5 | Up to 3.72 | The worst of `keys`, `clicks`, TPC-H and `freight` take us 102 to 209 ms, and the faster peer 30 to 56. Hyper is 3.5 times as fast as DuckDB at `keys` 03 too. Why was not found. |
 | Cycles a row: 4 times [the estimated limit](narrow-form.md#the-roofline), for an integer and a text key | Scan 12, 11; shuffle 4.2, 3.0; build 7.9, 6.1; probe 7.2, 12; aggregate 1.7, 1.1 | Met by the aggregate and the shuffle of texts. The rest has [the causes known before](narrow-form.md#what-stands-in-the-way). Cycles are counted at the nominal 2.45 GHz, so a faster clock flatters them. |
